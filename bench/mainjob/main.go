@@ -122,7 +122,7 @@ func selectRegions(seed uint64) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	network = network.RemoveRelayOnlyRegions()
+	network = network.KeepGeneralRegions()
 	const regionCount = 3
 	var names []string
 	usedProviders := map[string]bool{}

@@ -41,6 +41,7 @@ type constraintFlags struct {
 	reserveFraction float64
 	allowRegions    []string
 	denyRegions     []string
+	countries       countryFlags
 	relayProviders  []string
 	compression     string
 }
@@ -58,11 +59,24 @@ func addConstraintFlags(command *cobra.Command, alternativeFlags ...string) *con
 	flags.StringArrayVar(&f.allowRegions, "allow-region", nil,
 		"relay only through regions that match this `glob` (repeatable)")
 	flags.StringArrayVar(&f.denyRegions, "deny-region", nil, "never use regions that match this `glob` (repeatable)")
+	f.countries.addFlags(command, "relay only through")
 	addRelayProviderFlag(command, &f.relayProviders)
 	flags.StringVar(&f.compression, "compress", "auto",
 		"auto, off, or max to send the fewest bytes whatever time that takes")
 	command.MarkFlagsOneRequired(append([]string{"max-cost", "min-gbps", "deadline"}, alternativeFlags...)...)
 	return f
+}
+
+// countryFlags restrict regions by their country in the profile.
+type countryFlags struct {
+	allowed, denied []string
+}
+
+// addFlags starts the usage of --allow-country with allowEffect.
+func (f *countryFlags) addFlags(command *cobra.Command, allowEffect string) {
+	command.Flags().StringSliceVar(&f.allowed, "allow-country", nil,
+		allowEffect+" regions in these `countries`: ISO 3166 codes, EU or EEA")
+	command.Flags().StringSliceVar(&f.denied, "deny-country", nil, "never use regions in these `countries`")
 }
 
 func addRelayProviderFlag(command *cobra.Command, providers *[]string) {
@@ -88,6 +102,8 @@ func (f *constraintFlags) buildSpec(command *cobra.Command) (*hopcopyv1.JobSpec,
 		Strategy:            f.strategy,
 		AllowRegions:        f.allowRegions,
 		DenyRegions:         f.denyRegions,
+		AllowCountries:      f.countries.allowed,
+		DenyCountries:       f.countries.denied,
 		RelayProviders:      f.relayProviders,
 		DisableCompression:  f.compression == "off",
 		MaximizeCompression: f.compression == "max",

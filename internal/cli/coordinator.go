@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+
 	"github.com/spf13/cobra"
 
 	"github.com/hopcopy/hopcopy/internal/base/config"
@@ -28,7 +30,7 @@ const defaultServerAddress = "127.0.0.1:7400"
 
 // deploymentSettings apply to "hopcopy coordinator", and not to a local or a rented cluster.
 var deploymentSettings = []string{
-	"allow-region", "deny-region", "network-class", "shutdown-time", "gateway-binary",
+	"allow-region", "deny-region", "allow-country", "deny-country", "network-class", "shutdown-time", "gateway-binary",
 	"id", "listen", "profile", "scale", "work-store", "packet-overhead", "lease",
 	"election-timeout", "provisioner", "start-command", "list-command", "stop-command", "extend-command", "list-interval",
 }
@@ -38,6 +40,7 @@ type coordinatorOptions struct {
 	config                                    deployment.CoordinatorConfig
 	provisionerName                           string
 	allowRegions, denyRegions, networkClasses []string
+	countries                                 countryFlags
 	gatewayBinary                             string
 	executables                               commandprovision.Config
 }
@@ -96,6 +99,7 @@ func newCoordinatorCommand(global *globalOptions) *cobra.Command {
 		"let all jobs use only regions that match these `globs`")
 	flags.StringSliceVar(&options.denyRegions, "deny-region", nil,
 		"let no job use regions that match these `globs`, such as 'akamai:*'")
+	options.countries.addFlags(command, "let all jobs use only")
 	flags.StringSliceVar(&options.networkClasses, "network-class", nil,
 		"network `classes` that the provisioner applies, such as standard,internet; others cost the default network's prices")
 	addSupervisionFlags(flags, &config.Supervision)
@@ -150,7 +154,11 @@ func (o *coordinatorOptions) completeConfig(command *cobra.Command) (err error) 
 		o.networkClasses = deployment.CloudNetworkClasses
 	}
 	config.Profile = config.Profile.KeepNetworkClasses(o.networkClasses)
-	if config.Profile, err = quote.RestrictRegions(config.Profile, o.allowRegions, o.denyRegions); err != nil {
+	restriction := &hopcopyv1.JobSpec{
+		AllowRegions: o.allowRegions, DenyRegions: o.denyRegions,
+		AllowCountries: o.countries.allowed, DenyCountries: o.countries.denied,
+	}
+	if config.Profile, err = quote.RestrictRegions(config.Profile, restriction); err != nil {
 		return err
 	}
 	if usesClouds {

@@ -69,7 +69,7 @@ func (o *profileOptions) limitProfile(directory string) error {
 	}
 	limitVMs := func(region *profile.Region) { region.MaxVMs = min(region.MaxVMs, demoVMsPerRegion) }
 	o.profileDirectory = directory
-	return selected.RemoveRelayOnlyRegions().EditRegions(limitVMs).Save(directory)
+	return selected.KeepGeneralRegions().EditRegions(limitVMs).Save(directory)
 }
 
 func (o *globalOptions) runDemo(command *cobra.Command, root string) error {

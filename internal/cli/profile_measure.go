@@ -22,6 +22,7 @@ type measureOptions struct {
 	maxCost                                 moneyFlag
 	outputDirectory, source                 string
 	destinations, allowRegions, denyRegions []string
+	countries                               countryFlags
 	relayProviders                          []string
 }
 
@@ -52,6 +53,7 @@ func newProfileMeasureCommand(global *globalOptions) *cobra.Command {
 	flags.StringArrayVar(&options.allowRegions, "allow-region", nil,
 		"measure only regions that match this `glob` (repeatable)")
 	flags.StringArrayVar(&options.denyRegions, "deny-region", nil, "skip regions that match this `glob` (repeatable)")
+	options.countries.addFlags(command, "measure only")
 	addRelayProviderFlag(command, &options.relayProviders)
 	cobra.CheckErr(command.MarkFlagRequired("max-cost"))
 	command.MarkFlagsRequiredTogether("from", "to")
@@ -70,6 +72,8 @@ func (o *measureOptions) measureProfile(command *cobra.Command) error {
 	spec := &hopcopyv1.JobSpec{
 		AllowRegions:   o.allowRegions,
 		DenyRegions:    append(emptyRegions, o.denyRegions...),
+		AllowCountries: o.countries.allowed,
+		DenyCountries:  o.countries.denied,
 		RelayProviders: o.relayProviders,
 	}
 	if len(o.destinations) > 0 {

@@ -89,7 +89,7 @@ func (o *remoteOptions) visitSettings(
 // checkDeploymentSettings warns of each of deploymentSettings that has a value, and rejects a region restriction.
 func (o *remoteOptions) checkDeploymentSettings(command *cobra.Command) error {
 	return wrapExitCode(exitUsage, o.visitSettings(command, deploymentSettings, func(name, _ string) error {
-		if name == "allow-region" || name == "deny-region" {
+		if strings.HasPrefix(name, "allow-") || strings.HasPrefix(name, "deny-") {
 			return fmt.Errorf("only 'hopcopy coordinator' applies this restriction; unset it and pass --%s to cp", name)
 		}
 		fmt.Fprintf(command.ErrOrStderr(), "Warning: %s is ignored, because a local or rented cluster does not apply it.\n",

@@ -42,7 +42,7 @@ type Options struct {
 
 // GenerateScenario returns a job between regions of three providers in network, and the events of its cloud.
 func GenerateScenario(network *profile.Profile, options Options) (*scenario.Scenario, error) {
-	network = network.RemoveRelayOnlyRegions()
+	network = network.KeepGeneralRegions()
 	s := scenario.New(network)
 	random := rand.New(rand.NewPCG(options.Seed, 1))
 	s.Seed = options.Seed

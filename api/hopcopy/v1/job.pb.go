@@ -523,6 +523,9 @@ type JobSpec struct {
 	ReserveFraction *float64 `protobuf:"fixed64,7,opt,name=reserve_fraction,json=reserveFraction,proto3,oneof" json:"reserve_fraction,omitempty"`
 	AllowRegions    []string `protobuf:"bytes,8,rep,name=allow_regions,json=allowRegions,proto3" json:"allow_regions,omitempty"`
 	DenyRegions     []string `protobuf:"bytes,9,rep,name=deny_regions,json=denyRegions,proto3" json:"deny_regions,omitempty"`
+	// As the region globs, by ISO 3166 code, "EU" or "EEA". A region of unknown country passes neither list.
+	AllowCountries []string `protobuf:"bytes,900,rep,name=allow_countries,json=allowCountries,proto3" json:"allow_countries,omitempty"`
+	DenyCountries  []string `protobuf:"bytes,901,rep,name=deny_countries,json=denyCountries,proto3" json:"deny_countries,omitempty"`
 	// The providers whose relay-only regions the job may use.
 	RelayProviders     []string `protobuf:"bytes,60,rep,name=relay_providers,json=relayProviders,proto3" json:"relay_providers,omitempty"`
 	DisableCompression bool     `protobuf:"varint,10,opt,name=disable_compression,json=disableCompression,proto3" json:"disable_compression,omitempty"`
@@ -639,6 +642,20 @@ func (x *JobSpec) GetAllowRegions() []string {
 func (x *JobSpec) GetDenyRegions() []string {
 	if x != nil {
 		return x.DenyRegions
+	}
+	return nil
+}
+
+func (x *JobSpec) GetAllowCountries() []string {
+	if x != nil {
+		return x.AllowCountries
+	}
+	return nil
+}
+
+func (x *JobSpec) GetDenyCountries() []string {
+	if x != nil {
+		return x.DenyCountries
 	}
 	return nil
 }
@@ -3842,7 +3859,7 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x0fdeclared_region\x18\x01 \x01(\tR\x0edeclaredRegion\x12-\n" +
 	"\x13download_usd_per_gb\x18\x02 \x01(\x01R\x10downloadUsdPerGb\x12<\n" +
 	"\x1aread_surcharge_nanodollars\x18\x03 \x01(\x03R\x18readSurchargeNanodollars\x12>\n" +
-	"\x1bwrite_surcharge_nanodollars\x18\x04 \x01(\x03R\x19writeSurchargeNanodollars\"\x86\b\n" +
+	"\x1bwrite_surcharge_nanodollars\x18\x04 \x01(\x03R\x19writeSurchargeNanodollars\"\xd8\b\n" +
 	"\aJobSpec\x12,\n" +
 	"\x06source\x18\x01 \x01(\v2\x14.hopcopy.v1.LocationR\x06source\x128\n" +
 	"\fdestinations\x18\x02 \x03(\v2\x14.hopcopy.v1.LocationR\fdestinations\x125\n" +
@@ -3852,7 +3869,9 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\bstrategy\x18\x06 \x01(\tR\bstrategy\x12.\n" +
 	"\x10reserve_fraction\x18\a \x01(\x01H\x01R\x0freserveFraction\x88\x01\x01\x12#\n" +
 	"\rallow_regions\x18\b \x03(\tR\fallowRegions\x12!\n" +
-	"\fdeny_regions\x18\t \x03(\tR\vdenyRegions\x12'\n" +
+	"\fdeny_regions\x18\t \x03(\tR\vdenyRegions\x12(\n" +
+	"\x0fallow_countries\x18\x84\a \x03(\tR\x0eallowCountries\x12&\n" +
+	"\x0edeny_countries\x18\x85\a \x03(\tR\rdenyCountries\x12'\n" +
 	"\x0frelay_providers\x18< \x03(\tR\x0erelayProviders\x12/\n" +
 	"\x13disable_compression\x18\n" +
 	" \x01(\bR\x12disableCompression\x121\n" +

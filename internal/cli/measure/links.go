@@ -15,6 +15,9 @@ import (
 // SelectLinks returns the links between the regions that have VMs and that spec allows. If spec has a source,
 // only the regions of its plans count, from the cheapest to the fastest, and links into the source do not.
 func SelectLinks(network *profile.Profile, spec *hopcopyv1.JobSpec) ([]profile.Link, error) {
+	if err := quote.ValidateRestrictions(spec, network); err != nil {
+		return nil, err
+	}
 	var frontier []*quote.Quote
 	if spec.GetSource() != nil {
 		spec = proto.CloneOf(spec)

@@ -41,7 +41,7 @@ func buildBillingProfile() *profile.Profile {
 // submitRelayedJob submits a job between random regions, with a cap 0-6% above the stated minimum.
 func (s *simulator) submitRelayedJob(random *rand.Rand) string {
 	regions := s.Profile.Regions
-	order := random.Perm(len(s.Profile.RemoveRelayOnlyRegions().Regions))
+	order := random.Perm(len(s.Profile.KeepGeneralRegions().Regions))
 	data, spec := s.AddDataset(regions[order[0]].Name, regions[order[1]].Name, regions[order[2]].Name)
 	const objectCount = 2000
 	data.SegmentsPerStep = 500

@@ -3,7 +3,6 @@ package machine
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -156,13 +155,7 @@ func (j *job) attach(spec *hopcopyv1.JobSpec) error {
 		return ErrJobEnding
 	}
 	spec.Destinations = j.getSpec().Destinations // Destination masks depend on the order.
-	// An omitted flag must not route the rest of the data through a region that was forbidden.
-	if len(spec.DenyRegions) == 0 && !slices.Contains(spec.AllowRegions, "*") {
-		spec.DenyRegions = j.getSpec().DenyRegions
-	}
-	if len(spec.AllowRegions) == 0 {
-		spec.AllowRegions = j.getSpec().AllowRegions
-	}
+	inheritRestrictions(spec, j.getSpec())
 	if len(spec.RelayProviders) == 0 {
 		spec.RelayProviders = j.getSpec().RelayProviders
 	}

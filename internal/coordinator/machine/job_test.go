@@ -14,6 +14,7 @@ import (
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
+	"github.com/hopcopy/hopcopy/internal/plan/profile"
 	"github.com/hopcopy/hopcopy/internal/wire"
 	"github.com/hopcopy/hopcopy/test/simulation"
 )
@@ -180,6 +181,21 @@ func TestAttachKeepsRegionRestrictionsUnlessItStatesOthers(t *testing.T) {
 	s.spec.DenyRegions = nil
 	require.Equal(t, id, s.submitJob(s.spec))
 	assert.Empty(t, s.Jobs[id].Spec.DenyRegions)
+}
+
+func TestAttachKeepsCountryRestrictionsUntilTheyAreLifted(t *testing.T) {
+	s := newScenario(t, 10*units.GB, 2)
+	s.Profile = s.Profile.EditRegions(func(region *profile.Region) { region.Country = "DE" })
+	s.spec.AllowCountries, s.spec.DenyCountries = []string{"EU"}, []string{"FR"}
+	id := s.submitJob(s.spec)
+	s.spec.AllowCountries, s.spec.DenyCountries, s.spec.AllowRegions = nil, nil, []string{"*"}
+	require.Equal(t, id, s.submitJob(s.spec))
+	assert.Equal(t, []string{"EU"}, s.Jobs[id].Spec.AllowCountries)
+	assert.Equal(t, []string{"FR"}, s.Jobs[id].Spec.DenyCountries)
+
+	s.spec.AllowCountries = []string{"*"}
+	require.Equal(t, id, s.submitJob(s.spec))
+	assert.Empty(t, s.Jobs[id].Spec.DenyCountries)
 }
 
 func TestSubmitIsIdempotentAndExclusive(t *testing.T) {

@@ -44,7 +44,7 @@ func (p *providerView) describeShortage(region string) string {
 		return fmt.Sprintf("other jobs use all %d", limit)
 	}
 	if p.terms.GetRegion(region).MaxVMs == 0 {
-		return "the coordinator allows none, by its --allow-region, --deny-region or max_vms"
+		return "the coordinator allows none, by its restrictions of regions and countries, or by max_vms"
 	}
 	return "the provider has none"
 }

@@ -2,6 +2,7 @@ package machine
 
 import (
 	"fmt"
+	"slices"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/fleet"
@@ -16,6 +17,21 @@ func isRegionAllowed(j *job, name string) bool {
 	region := j.cluster.terms.GetRegion(name)
 	return region.MaxVMs > 0 && quote.CanUseRegion(spec, region) &&
 		(spec.Strategy != string(solver.Direct) || spec.IsEndpointRegion(name))
+}
+
+// inheritRestrictions keeps each list of previous that spec omits, so that an omitted flag does not route the rest
+// of the data through a forbidden region. An allow list with "*" clears the deny list of its kind.
+func inheritRestrictions(spec, previous *hopcopyv1.JobSpec) {
+	inherit := func(allowed, denied *[]string, previousAllowed, previousDenied []string) {
+		if len(*denied) == 0 && !slices.Contains(*allowed, "*") {
+			*denied = previousDenied
+		}
+		if len(*allowed) == 0 {
+			*allowed = previousAllowed
+		}
+	}
+	inherit(&spec.AllowRegions, &spec.DenyRegions, previous.AllowRegions, previous.DenyRegions)
+	inherit(&spec.AllowCountries, &spec.DenyCountries, previous.AllowCountries, previous.DenyCountries)
 }
 
 // stopForbiddenGateways stops each gateway whose region is no longer allowed, which removes the routes through it.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
 	"github.com/hopcopy/hopcopy/internal/plan/quote"
@@ -23,7 +24,7 @@ func (s *scenario) requireNoGatewayIn(region string) {
 
 func (s *scenario) restartWithDeniedRegion(region string) {
 	var err error
-	s.Profile, err = quote.RestrictRegions(s.Profile, nil, []string{region})
+	s.Profile, err = quote.RestrictRegions(s.Profile, &hopcopyv1.JobSpec{DenyRegions: []string{region}})
 	require.NoError(s.t, err)
 	s.ElectLeader()
 }
@@ -72,7 +73,7 @@ func TestJobPausesWhenTheCoordinatorDeniesAnEndpoint(t *testing.T) {
 
 func TestJobWhoseEndpointTheCoordinatorDeniesNamesTheRestriction(t *testing.T) {
 	t.Parallel()
-	network, err := quote.RestrictRegions(buildProfile(nil), nil, []string{"east"})
+	network, err := quote.RestrictRegions(buildProfile(nil), &hopcopyv1.JobSpec{DenyRegions: []string{"east"}})
 	require.NoError(t, err)
 	s := &scenario{simulator: newSimulator(t, 1, network)}
 	s.data, s.spec = s.addDataset(units.GB, 20, units.Dollar)

@@ -29,11 +29,12 @@ const (
 	internetHalfRateMilliseconds = 120
 )
 
-// Builtin returns a modelled profile of 40 real regions, followed by 22 relay-only ones. Round-trip times and rates
-// are computed from geography, not measured, and prices approximate list prices.
+// Builtin returns a modelled profile of 40 general regions, followed by 22 relay-only and the endpoint-only ones.
+// Round-trip times and rates are computed from geography, not measured, and prices approximate list prices.
 func Builtin() *Profile {
 	var regions []Region
-	links := make([]Link, 0, len(builtinSites)*len(builtinSites))
+	sites := slices.Concat(builtinSites, endpointOnlySites)
+	links := make([]Link, 0, len(sites)*len(sites))
 	tariff := Tariff{Schedules: listBuiltinSchedules(), ResetsOnAnyDay: map[string]bool{}}
 	for name := range tariff.Schedules {
 		// The billing period of an Azure subscription may start on the day on which it was created.
@@ -41,10 +42,10 @@ func Builtin() *Profile {
 			tariff.ResetsOnAnyDay[name] = true
 		}
 	}
-	for _, src := range builtinSites {
+	for index, src := range sites {
 		model := providerModels[src.getProvider()]
-		regions = append(regions, model.buildRegion(src))
-		for _, dst := range builtinSites {
+		regions = append(regions, model.buildRegion(src, index >= len(builtinSites)))
+		for _, dst := range sites {
 			if src != dst {
 				link := model.buildLink(src, dst)
 				link.Price = tariff.computeCeilingPrice(&link)
@@ -55,10 +56,12 @@ func Builtin() *Profile {
 	return New(regions, links, tariff)
 }
 
-func (m *providerModel) buildRegion(location site) Region {
+func (m *providerModel) buildRegion(location site, isEndpointOnly bool) Region {
 	region := m.region
 	region.Name = location.name
 	region.Provider = location.getProvider()
+	region.Country = location.country
+	region.IsEndpointOnly = isEndpointOnly
 	region.MaxVMs = builtinMaxVMs
 	region.VMIngress = builtinVMIngress
 	region.VMBootTime = builtinBootTime
@@ -68,8 +71,12 @@ func (m *providerModel) buildRegion(location site) Region {
 	if m.classSchedules[location.continent] == "" {
 		region.NetworkClass = ""
 	}
+	priceFactor := continentPriceFactors[location.continent]
+	if isEndpointOnly {
+		priceFactor = continentPriceFactors[highestPriceZone]
+	}
 	convertPrice := func(price units.USDPerHour) units.USDPerHour {
-		return units.USDPerHour(roundUp(float64(price)*continentPriceFactors[location.continent], 3))
+		return units.USDPerHour(roundUp(float64(price)*priceFactor, 3))
 	}
 	if !region.IsRelayOnly || location.continent == southAmerica {
 		region.VMPrice = convertPrice(region.VMPrice)

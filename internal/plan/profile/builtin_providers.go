@@ -151,7 +151,7 @@ func (m *providerModel) chooseDefaultSchedule(src, dst site) string {
 	if provider == "gcp" && src.continent < oceania {
 		pricedSite = dst // Premium Tier prices depend on the destination.
 	}
-	if provider != "azure" && (pricedSite.name == "aws:ap-northeast-2" || pricedSite.name == "azure:koreacentral") {
+	if provider != "azure" && pricedSite.country == "KR" {
 		return provider + "-korea"
 	}
 	return m.defaultSchedules[pricedSite.continent]

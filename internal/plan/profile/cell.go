@@ -53,6 +53,15 @@ func bindName(field *string) cell {
 	return name
 }
 
+func bindCountry(field *string) cell {
+	country := bindText(field)
+	country.parse = func(text string, _ rune) (err error) {
+		*field, err = parseCountry(text)
+		return err
+	}
+	return country
+}
+
 func bindBoolean(field *bool) cell {
 	return cell{
 		parse: func(text string, _ rune) error {
@@ -165,6 +174,7 @@ func detectDecimalMark(content []byte, delimiter rune) rune {
 func parseNumber(text string, decimalMark rune, minimum, maximum float64) (float64, error) {
 	text = strings.TrimSpace(groupingSpaceRemover.Replace(strings.Trim(text, "$")))
 	switch {
+	case decimalMark == '.' && !strings.Contains(text, ","): // Most cells need no pattern.
 	case pointGroupedPattern.MatchString(text):
 		text = strings.ReplaceAll(text, ".", "")
 	case decimalMark == ',' && strings.Contains(text, "."):

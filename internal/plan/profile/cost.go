@@ -18,7 +18,7 @@ func (p *Profile) HighestPrice(region string) units.USDPerGB {
 // CeilingPrice returns a price that no byte from src to dst exceeds, in any month. Gateways meter at this price.
 // Control traffic and a direction without a link are billed at the sender's HighestPrice.
 func (p *Profile) CeilingPrice(src, dst string) units.USDPerGB {
-	if index, ok := p.linkIndex[LinkKey{src, dst}]; ok {
+	if index, ok := p.findLinkIndex(src, dst); ok {
 		return p.Tariff.computeCeilingPrice(&p.Links[index])
 	}
 	if index, ok := p.regionIndex[src]; ok && src == dst {

@@ -71,9 +71,9 @@ func (p *Profile) FilterRegions(keep func(Region) bool) *Profile {
 	return New(regions, links, p.Tariff)
 }
 
-// RemoveRelayOnlyRegions returns a copy in which every region can be a source or a destination.
-func (p *Profile) RemoveRelayOnlyRegions() *Profile {
-	return p.FilterRegions(func(region Region) bool { return !region.IsRelayOnly })
+// KeepGeneralRegions returns a copy in which every region can be a source, a destination and a relay.
+func (p *Profile) KeepGeneralRegions() *Profile {
+	return p.FilterRegions(func(region Region) bool { return !region.IsRelayOnly && !region.IsEndpointOnly })
 }
 
 // KeepNetworkClasses returns a copy in which a region whose NetworkClass is not in classes has none,

@@ -58,6 +58,10 @@ type Region struct {
 	NetworkClass string
 	// IsRelayOnly regions hold no store, and serve only the jobs that name their provider.
 	IsRelayOnly bool
+	// IsEndpointOnly regions serve only the jobs whose source or destination they hold.
+	IsEndpointOnly bool
+	// Country is the ISO 3166-1 alpha-2 code, or empty if it is unknown.
+	Country string
 	// ProviderMaxVMs is the account's quota over all regions of the provider.
 	ProviderMaxVMs int
 	// EgressQuota limits the sum of the link traffic of all VMs of the region.
@@ -122,7 +126,8 @@ type Profile struct {
 	Tariff  Tariff
 
 	regionIndex map[string]int
-	linkIndex   map[LinkKey]int
+	// linkNumbers is a matrix by source and destination index. A cell holds one more than an index of Links, or zero.
+	linkNumbers []int32
 	// highestPrices maps each region that has a link, and ControlRegion, to its highest outgoing price.
 	highestPrices map[string]units.USDPerGB
 }
@@ -134,7 +139,7 @@ func New(regions []Region, links []Link, tariff Tariff) *Profile {
 		Links:         slices.Clone(links),
 		Tariff:        tariff,
 		regionIndex:   make(map[string]int, len(regions)),
-		linkIndex:     make(map[LinkKey]int, len(links)),
+		linkNumbers:   make([]int32, len(regions)*len(regions)),
 		highestPrices: make(map[string]units.USDPerGB, len(regions)+1),
 	}
 	for index, region := range regions {
@@ -142,7 +147,7 @@ func New(regions []Region, links []Link, tariff Tariff) *Profile {
 	}
 	for index := range p.Links {
 		link := &p.Links[index]
-		p.linkIndex[link.LinkKey] = index
+		p.linkNumbers[p.regionIndex[link.Src]*len(regions)+p.regionIndex[link.Dst]] = int32(index + 1)
 		if link.ConnectionRate == 0 {
 			link.ConnectionRate = computeConnectionRate(link.RTT)
 		}
@@ -192,10 +197,20 @@ func (p *Profile) suggestRegions(name string) []string {
 
 // LookupLink returns the link from src to dst, if the profile has one.
 func (p *Profile) LookupLink(src, dst string) (Link, bool) {
-	if index, ok := p.linkIndex[LinkKey{src, dst}]; ok {
+	if index, ok := p.findLinkIndex(src, dst); ok {
 		return p.Links[index], true
 	}
 	return Link{}, false
+}
+
+func (p *Profile) findLinkIndex(src, dst string) (int, bool) {
+	srcIndex, hasSrc := p.regionIndex[src]
+	dstIndex, hasDst := p.regionIndex[dst]
+	if !hasSrc || !hasDst {
+		return 0, false
+	}
+	number := int(p.linkNumbers[srcIndex*len(p.regionIndex)+dstIndex])
+	return number - 1, number > 0
 }
 
 // ConnectionRate returns the limit of one TCP connection from src to dst. A direction without a link

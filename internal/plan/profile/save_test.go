@@ -8,7 +8,7 @@ import (
 
 func TestSaveRoundTripsScaledBuiltinProfile(t *testing.T) {
 	expected := Builtin().Scale(0.01)
-	require.Len(t, expected.Regions, 62)
+	require.Len(t, expected.Regions, 149)
 	directory := t.TempDir()
 	require.NoError(t, expected.Save(directory))
 	actual, err := Load(directory)

@@ -48,6 +48,8 @@ func (r *regionRow) bindColumns() []column {
 		{"acks_per_packet", optional, bindNumber(&r.AcksPerPacket, 0, 1)},
 		{"network_class", optional, bindName(&r.NetworkClass)},
 		{"relay_only", optional, bindBoolean(&r.IsRelayOnly)},
+		{"endpoint_only", optional, bindBoolean(&r.IsEndpointOnly)},
+		{"country", optional, bindCountry(&r.Country)},
 		{"provider_max_vms", optional, bindQuantity(&r.ProviderMaxVMs, 1, maxVMCount)},
 		{"egress_quota_gbps", optional, bindNumber(&r.EgressQuota, minRate, maxRate)},
 		{"vm_total_egress_gbps", optional, bindNumber(&r.VMTotalEgress, minRate, maxRate)},

@@ -51,7 +51,7 @@ func (m Mesh) BuildProfile() *profile.Profile {
 // BuildFlatBuiltin returns the 40 general regions of the built-in profile at first-tier prices,
 // without delays and packet headers.
 func BuildFlatBuiltin() *profile.Profile {
-	network := profile.Builtin().RemoveRelayOnlyRegions().StripDelays().KeepNetworkClasses(nil)
+	network := profile.Builtin().KeepGeneralRegions().StripDelays().KeepNetworkClasses(nil)
 	for index := range network.Links {
 		link := &network.Links[index]
 		link.Price = network.CeilingPrice(link.Src, link.Dst)
