@@ -22,7 +22,7 @@ a numeric form too. The members of the EU and the EEA are listed here, because t
 
 | Option | Result |
 |---|---|
-| Ordinary regions | Not built. An existing command would start to relay through 25 more countries, and through regions that need an opt-in |
+| Ordinary regions | Not built. An existing command would start to relay through 20 more countries, and through regions that need an opt-in |
 | Add a region when a job names it | Not built. A coordinator prices all jobs from one immutable profile |
 | **Endpoint-only regions** | The reference plan is unchanged ($15,416.00 at 60 Gbps, solved in 11-13 ms either way) |
 
