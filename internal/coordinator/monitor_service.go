@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -10,8 +11,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
 )
 
-// overviewJobCount is the number of newest jobs in an overview, which also has the unfinished and selected ones.
-const overviewJobCount = 200
+const maxOverviewJobCount = 200
 
 // IsLeader reports whether the coordinator has loaded its state and is running a term.
 func (c *Coordinator) IsLeader() bool { return c.leader.Load() != nil }
@@ -34,7 +34,7 @@ func (c *Coordinator) ListSnapshots(ctx context.Context) ([]machine.Snapshot, er
 	return snapshots, nil
 }
 
-// GetOverview returns a summary of the recent jobs, and the full status and measurements of one.
+// GetOverview returns a summary of one page of jobs, and the full status and measurements of one.
 func (c *Coordinator) GetOverview(
 	ctx context.Context, request *connect.Request[hopcopyv1.GetOverviewRequest],
 ) (*connect.Response[hopcopyv1.Overview], error) {
@@ -46,12 +46,18 @@ func (c *Coordinator) GetOverview(
 	overview := &hopcopyv1.Overview{
 		Nodes: append(c.listCoordinatorNodes(), selected.Nodes...), Job: selected.Job, Activity: selected.Activity,
 	}
-	for index, snapshot := range snapshots {
-		if index >= len(snapshots)-overviewJobCount || snapshot.Job.State.IsUnfinished() || snapshot.Job == selected.Job {
-			overview.Jobs = append(overview.Jobs, summarizeJob(snapshot.Job))
+	if !request.Msg.OmitJobs {
+		filter := cmp.Or(request.Msg.JobFilter, &hopcopyv1.ListJobsRequest{})
+		filter.PageSize = min(cmp.Or(filter.PageSize, maxOverviewJobCount), maxOverviewJobCount)
+		page, err := c.ListJobs(ctx, connect.NewRequest(filter))
+		if err != nil {
+			return nil, err
 		}
+		for _, job := range page.Msg.Jobs {
+			overview.Jobs = append(overview.Jobs, summarizeJob(job))
+		}
+		overview.NextPageToken = page.Msg.NextPageToken
 	}
-	overview.OmittedJobCount = int32(len(snapshots) - len(overview.Jobs))
 	return connect.NewResponse(overview), nil
 }
 

@@ -51,22 +51,6 @@ func TestPageDrawsNoTrafficDuringAPause(t *testing.T) {
 	}
 }
 
-func TestPageSaysHowManyJobsItsListOmits(t *testing.T) {
-	f := newFixture(t)
-	b := f.startBrowser()
-	f.startCluster()
-	f.writeSourceKeys("reads")
-	b.openURL(f.getPageURL())
-	b.waitForText("#placeholder", "No jobs yet")
-	require.Equal(t, []string{""}, b.listTexts("#omitted-jobs"))
-	for range 203 {
-		f.runCopy(3, "--max-cost", "0", "--dry-run")
-	}
-	evaluateScript[string](b, `location.hash = "job-unknown"`)
-	b.waitForText("#omitted-jobs", "^3 older finished jobs are not shown")
-	require.Len(t, b.listTexts("#jobs a"), 200)
-}
-
 func TestPageOfAFailedJobShowsTheFiguresOfItsReport(t *testing.T) {
 	f := newFixture(t)
 	b := f.startBrowser()

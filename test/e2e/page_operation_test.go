@@ -95,7 +95,8 @@ func TestPageLinkKeepsItsJobAcrossRunsAndRestarts(t *testing.T) {
 	b.waitForText("#figures", "0 B copied, 1 MB unchanged")
 
 	defer func(pid int) { require.NoError(t, syscall.Kill(pid, syscall.SIGCONT)) }(f.signalLeader(syscall.SIGSTOP))
-	b.waitForText(".stale #connection", `not updating since .*\d:\d\d:\d\d: no answer`)
+	b.waitForText(".stale #connection", `not updating since .*\d:\d\d:\d\d`)
+	b.waitForText("#outage", "No coordinator answers")
 	require.NoError(t, chromedp.Do(b.ctx, chromedp.EmulateViewport(390, 800)))
 	require.True(t, evaluateScript[bool](b,
 		`scrollTo(0, 500); scrollY > 0 && document.getElementById("connection").getBoundingClientRect().top >= 0`))

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -207,4 +208,69 @@ func TestPageShowsKeysAndPathsAsText(t *testing.T) {
 	b.waitForText("#placeholder", "no job with this ID")
 	require.NoError(t, f.cli.StopCluster())
 	b.waitForText("#connection", "not updating")
+	b.waitForText("#outage", "No coordinator answers.*The figures below are from")
+	evaluateScript[bool](b, "!location.reload()")
+	b.waitForText("body", "No coordinator answers. This page reloads")
+}
+
+// setControl enters value as a user would.
+func (b browser) setControl(id, value string) {
+	evaluateScript[bool](b, fmt.Sprintf(`Object.assign(document.getElementById(%q), { value: %q })
+		.dispatchEvent(new Event("input", { bubbles: true }))`, id, value))
+}
+
+func (b browser) clickButton(id string) {
+	evaluateScript[bool](b, fmt.Sprintf("!document.getElementById(%q).click()", id))
+}
+
+func (b browser) waitForJobList(expectedIDs ...string) {
+	b.f.t.Helper()
+	b.f.waitUntil(fmt.Sprint("the page lists ", expectedIDs), func() bool {
+		return slices.Equal(b.listTexts("#jobs a strong"), expectedIDs)
+	})
+}
+
+func TestPageSearchesFiltersAndPagesJobs(t *testing.T) {
+	const pageSize = 25
+	f := newFixture(t)
+	b := f.startBrowser()
+	f.writeSourceFile("regular", []byte("content"))
+	f.startCluster()
+	doneID := f.runCopy(0, "--max-cost", "1").ID
+	f.destinations = []string{t.TempDir()}
+	var refusedIDs []string
+	for range pageSize + 1 {
+		refusedIDs = slices.Insert(refusedIDs, 0, f.runCopy(3, "--max-cost", "0").ID)
+	}
+	b.openURL(f.getPageURL())
+	b.waitForJobList(refusedIDs[:pageSize]...)
+	b.clickButton("older")
+	b.waitForJobList(refusedIDs[pageSize], doneID)
+	b.clickButton("newer")
+	b.waitForJobList(refusedIDs[:pageSize]...)
+
+	b.setControl("state", "DONE")
+	b.waitForJobList(doneID)
+	b.setControl("search", refusedIDs[3])
+	b.waitForText("#jobs", "No job matches")
+	b.setControl("state", "")
+	b.setControl("age", "1")
+	b.waitForJobList(refusedIDs[3])
+	b.setControl("search", strings.ToUpper(destinationRegions[1]))
+	b.waitForJobList(doneID)
+}
+
+func TestPageShowsTheLaggingDestinationOnTheFirstScreenOfAPhone(t *testing.T) {
+	f := newSeparationFixture(t)
+	b := f.startBrowser()
+	require.NoError(t, chromedp.Do(b.ctx, chromedp.EmulateViewport(360, 640)))
+	f.changeRegionLinks(destinationRegions[1], "--cut")
+	fetchDocument[harness.Job](f, 0, f.buildCopyArguments("--max-cost=2", "--detach")...)
+	b.openURL(f.getPageURL())
+	b.waitForText("#behind", destinationRegions[1]+" has 0%, the furthest destination 100%")
+	require.True(t, evaluateScript[bool](b, `document.getElementById("behind").getBoundingClientRect().bottom < innerHeight`))
+	require.True(t, evaluateScript[bool](b, `document.documentElement.scrollWidth <= innerWidth`))
+	f.changeRegionLinks(destinationRegions[1], "--heal")
+	b.waitForText("#jobs", "done")
+	require.Equal(t, []string{""}, b.listTexts("#behind"))
 }

@@ -26,7 +26,11 @@ const (
 type GetOverviewRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty selects the newest active job, or else the newest job.
-	JobId         string `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	JobId string `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	// Selects Overview.jobs. A page has at most 200 jobs.
+	JobFilter *ListJobsRequest `protobuf:"bytes,2,opt,name=job_filter,json=jobFilter,proto3" json:"job_filter,omitempty"`
+	// Leave Overview.jobs empty. A search may read all finished jobs.
+	OmitJobs      bool `protobuf:"varint,3,opt,name=omit_jobs,json=omitJobs,proto3" json:"omit_jobs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -68,14 +72,28 @@ func (x *GetOverviewRequest) GetJobId() string {
 	return ""
 }
 
+func (x *GetOverviewRequest) GetJobFilter() *ListJobsRequest {
+	if x != nil {
+		return x.JobFilter
+	}
+	return nil
+}
+
+func (x *GetOverviewRequest) GetOmitJobs() bool {
+	if x != nil {
+		return x.OmitJobs
+	}
+	return false
+}
+
 type Overview struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The coordinators, and the gateways of the selected job.
 	Nodes []*Node `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	// The newest 200, the unfinished and the selected jobs in submit order, without plans, bills, failures and events.
+	// One page of jobs in submit order, without plans, bills, failures and events.
 	Jobs []*Job `protobuf:"bytes,2,rep,name=jobs,proto3" json:"jobs,omitempty"`
-	// The retained jobs that are not in jobs.
-	OmittedJobCount int32 `protobuf:"varint,5,opt,name=omitted_job_count,json=omittedJobCount,proto3" json:"omitted_job_count,omitempty"`
+	// As in ListJobsResponse.
+	NextPageToken string `protobuf:"bytes,6,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	// The selected job. Absent if there is no such job.
 	Job           *Job         `protobuf:"bytes,3,opt,name=job,proto3" json:"job,omitempty"`
 	Activity      *JobActivity `protobuf:"bytes,4,opt,name=activity,proto3" json:"activity,omitempty"`
@@ -127,11 +145,11 @@ func (x *Overview) GetJobs() []*Job {
 	return nil
 }
 
-func (x *Overview) GetOmittedJobCount() int32 {
+func (x *Overview) GetNextPageToken() string {
 	if x != nil {
-		return x.OmittedJobCount
+		return x.NextPageToken
 	}
-	return 0
+	return ""
 }
 
 func (x *Overview) GetJob() *Job {
@@ -391,15 +409,18 @@ var File_hopcopy_v1_monitor_proto protoreflect.FileDescriptor
 const file_hopcopy_v1_monitor_proto_rawDesc = "" +
 	"\n" +
 	"\x18hopcopy/v1/monitor.proto\x12\n" +
-	"hopcopy.v1\x1a\x14hopcopy/v1/job.proto\"+\n" +
+	"hopcopy.v1\x1a\x14hopcopy/v1/job.proto\"\x84\x01\n" +
 	"\x12GetOverviewRequest\x12\x15\n" +
-	"\x06job_id\x18\x01 \x01(\tR\x05jobId\"\xdb\x01\n" +
+	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12:\n" +
+	"\n" +
+	"job_filter\x18\x02 \x01(\v2\x1b.hopcopy.v1.ListJobsRequestR\tjobFilter\x12\x1b\n" +
+	"\tomit_jobs\x18\x03 \x01(\bR\bomitJobs\"\xdd\x01\n" +
 	"\bOverview\x12&\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x10.hopcopy.v1.NodeR\x05nodes\x12#\n" +
-	"\x04jobs\x18\x02 \x03(\v2\x0f.hopcopy.v1.JobR\x04jobs\x12*\n" +
-	"\x11omitted_job_count\x18\x05 \x01(\x05R\x0fomittedJobCount\x12!\n" +
+	"\x04jobs\x18\x02 \x03(\v2\x0f.hopcopy.v1.JobR\x04jobs\x12&\n" +
+	"\x0fnext_page_token\x18\x06 \x01(\tR\rnextPageToken\x12!\n" +
 	"\x03job\x18\x03 \x01(\v2\x0f.hopcopy.v1.JobR\x03job\x123\n" +
-	"\bactivity\x18\x04 \x01(\v2\x17.hopcopy.v1.JobActivityR\bactivity\"\xbb\x01\n" +
+	"\bactivity\x18\x04 \x01(\v2\x17.hopcopy.v1.JobActivityR\bactivityJ\x04\b\x05\x10\x06\"\xbb\x01\n" +
 	"\vJobActivity\x12'\n" +
 	"\x0fthroughput_gbps\x18\x01 \x01(\x01R\x0ethroughputGbps\x12\x1e\n" +
 	"\n" +
@@ -443,25 +464,27 @@ var file_hopcopy_v1_monitor_proto_goTypes = []any{
 	(*JobActivity)(nil),        // 2: hopcopy.v1.JobActivity
 	(*LinkActivity)(nil),       // 3: hopcopy.v1.LinkActivity
 	(*HistorySample)(nil),      // 4: hopcopy.v1.HistorySample
-	(*Node)(nil),               // 5: hopcopy.v1.Node
-	(*Job)(nil),                // 6: hopcopy.v1.Job
-	(*Link)(nil),               // 7: hopcopy.v1.Link
+	(*ListJobsRequest)(nil),    // 5: hopcopy.v1.ListJobsRequest
+	(*Node)(nil),               // 6: hopcopy.v1.Node
+	(*Job)(nil),                // 7: hopcopy.v1.Job
+	(*Link)(nil),               // 8: hopcopy.v1.Link
 }
 var file_hopcopy_v1_monitor_proto_depIdxs = []int32{
-	5, // 0: hopcopy.v1.Overview.nodes:type_name -> hopcopy.v1.Node
-	6, // 1: hopcopy.v1.Overview.jobs:type_name -> hopcopy.v1.Job
-	6, // 2: hopcopy.v1.Overview.job:type_name -> hopcopy.v1.Job
-	2, // 3: hopcopy.v1.Overview.activity:type_name -> hopcopy.v1.JobActivity
-	3, // 4: hopcopy.v1.JobActivity.links:type_name -> hopcopy.v1.LinkActivity
-	4, // 5: hopcopy.v1.JobActivity.history:type_name -> hopcopy.v1.HistorySample
-	7, // 6: hopcopy.v1.LinkActivity.link:type_name -> hopcopy.v1.Link
-	0, // 7: hopcopy.v1.MonitorService.GetOverview:input_type -> hopcopy.v1.GetOverviewRequest
-	1, // 8: hopcopy.v1.MonitorService.GetOverview:output_type -> hopcopy.v1.Overview
-	8, // [8:9] is the sub-list for method output_type
-	7, // [7:8] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	5, // 0: hopcopy.v1.GetOverviewRequest.job_filter:type_name -> hopcopy.v1.ListJobsRequest
+	6, // 1: hopcopy.v1.Overview.nodes:type_name -> hopcopy.v1.Node
+	7, // 2: hopcopy.v1.Overview.jobs:type_name -> hopcopy.v1.Job
+	7, // 3: hopcopy.v1.Overview.job:type_name -> hopcopy.v1.Job
+	2, // 4: hopcopy.v1.Overview.activity:type_name -> hopcopy.v1.JobActivity
+	3, // 5: hopcopy.v1.JobActivity.links:type_name -> hopcopy.v1.LinkActivity
+	4, // 6: hopcopy.v1.JobActivity.history:type_name -> hopcopy.v1.HistorySample
+	8, // 7: hopcopy.v1.LinkActivity.link:type_name -> hopcopy.v1.Link
+	0, // 8: hopcopy.v1.MonitorService.GetOverview:input_type -> hopcopy.v1.GetOverviewRequest
+	1, // 9: hopcopy.v1.MonitorService.GetOverview:output_type -> hopcopy.v1.Overview
+	9, // [9:10] is the sub-list for method output_type
+	8, // [8:9] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_hopcopy_v1_monitor_proto_init() }

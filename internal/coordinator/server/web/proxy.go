@@ -51,6 +51,10 @@ func (e Endpoint) RunProxy(ctx context.Context, listener net.Listener) error {
 		Transport: retryingTransport{transport},
 		// The page reports a failed request and sends another.
 		ErrorLog: log.New(io.Discard, "", 0),
+		ErrorHandler: func(writer http.ResponseWriter, _ *http.Request, _ error) {
+			writer.Header().Set("Refresh", "2")
+			http.Error(writer, "No coordinator answers. This page reloads until one does.", http.StatusBadGateway)
+		},
 	}}
 	context.AfterFunc(ctx, func() { server.Close() })
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {

@@ -28,11 +28,33 @@ export function computeProgress(job, progress) {
   return { needed, copied, unchanged, percentage: Math.floor(Number((100 * share).toFixed(9))) };
 }
 
-export function findSlowestProgress(job) {
+// Returns the progress of each destination, from the slowest.
+function rankDestinations(job) {
   // A destination that needs nothing has 0% until the job ends.
   const isWaiting = ({ needed, percentage }) => !needed && !percentage && !job.objectsFailed;
-  return (job.destinations ?? [{}]).map((progress) => computeProgress(job, progress))
-    .sort((a, b) => isWaiting(a) - isWaiting(b) || a.percentage - b.percentage || b.needed - a.needed)[0];
+  return (job.destinations ?? [{}]).map((destination) => ({ ...computeProgress(job, destination), destination }))
+    .sort((a, b) => isWaiting(a) - isWaiting(b) || a.percentage - b.percentage || b.needed - a.needed);
+}
+
+export function findSlowestProgress(job) {
+  return rankDestinations(job)[0];
+}
+
+// Describes the slowest destination, if another one is further along or does not wait for it.
+export function describeLaggingDestination(job) {
+  const ranking = rankDestinations(job);
+  const highest = Math.max(...ranking.map(({ percentage }) => percentage));
+  const lagging = ranking.filter(({ destination, needed, percentage }) =>
+    destination.separation || (percentage < highest && (needed || destination.counts?.failed)));
+  if (lagging.length === 0) return "";
+  const { destination, percentage } = lagging[0];
+  return [
+    `${destination.partner || destination.region} has ${percentage}%, the furthest destination ${highest}%`,
+    destination.separation,
+    destination.counts?.failed && `${formatCount(destination.counts.failed)} failed`,
+    destination.remainingSeconds && `ETA ${formatDuration(destination.remainingSeconds)}`,
+    lagging.length > 1 && `${lagging.length - 1} more behind`,
+  ].filter(Boolean).join(" · ");
 }
 
 function describeBytes({ needed, copied, unchanged }) {
