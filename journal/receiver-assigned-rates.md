@@ -54,6 +54,11 @@ The least loss among peers misses a full link, because 8 peers of a 280 Mbit/s l
 - That a backlogged link below its rate lacks connections. On 252 machines, relays that lacked CPU time went from 60 to 300 descriptors, and the job from 92% to 76%.
   A link now widens only while it waits for TCP.
 
+## Question for many machines
+
+Which of the suspects below causes the main job's retransmissions? One machine's emulator has no shared ingress queue that drops packets. The smallest cluster
+that showed them is the `main` profile's, whose destinations have 30 senders each.
+
 ## What stands in the way
 
 The main job's fleet still retransmits 0.75% of its bytes, where the release had 0.1-0.3%, and pays for them. The cause is not the tolerance, and is not known.
