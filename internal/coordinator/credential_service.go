@@ -26,7 +26,7 @@ const (
 	// delegationTimeout is how long a gateway's request waits for a client that has just submitted or found the leader.
 	delegationTimeout      = 10 * time.Second
 	delegationPollInterval = 10 * time.Millisecond
-	maxCredentialBytes     = 64 << 10
+	maxCredentialBytes     = 2 * bucket.MaxCABundleBytes
 )
 
 type delegationKey struct {

@@ -34,6 +34,12 @@ type KeyProber interface {
 	ProbeKeys(ctx context.Context, startAfter string, count int) ([]Object, error)
 }
 
+// PrefixProber is implemented by a Store in which a key may also be the directory of other keys.
+type PrefixProber interface {
+	// HasKeysBelow reports whether a key starts with prefix.
+	HasKeysBelow(ctx context.Context, prefix string) (bool, error)
+}
+
 // OrderReporter is implemented by a Store that can return ErrUnordered.
 type OrderReporter interface {
 	// IsUnordered reports whether the server has shown that it does not list in byte order.

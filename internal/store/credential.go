@@ -16,7 +16,8 @@ type Credential struct {
 	// Region is the provider's name of the bucket's region, for a grant that may not ask for it.
 	Region string `ini:"-" json:",omitzero"`
 	// Expiry is zero if it is unknown.
-	Expiry time.Time `ini:"-" json:",omitzero"`
+	Expiry    time.Time `ini:"-" json:",omitzero"`
+	Transport Transport `ini:"-" json:",omitzero"`
 
 	Profile         string `ini:"profile" json:"-"`
 	AccessKeyID     string `ini:"access_key_id" json:",omitzero"`
@@ -37,6 +38,19 @@ type Credential struct {
 	ClientSecret string `ini:"client_secret" json:",omitzero"`
 }
 
+// Transport holds the settings that reach a server. They are sent with its credentials, because a rented machine has
+// neither the user's environment nor files.
+type Transport struct {
+	// CABundle holds, as PEM, certificate authorities that are trusted in addition to the system's.
+	CABundle string `json:",omitzero"`
+	// OmitsRequestChecksums and OmitsResponseChecksums keep x-amz-checksum-* headers from an S3-compatible server.
+	OmitsRequestChecksums, OmitsResponseChecksums bool `json:",omitzero"`
+	// UsesVirtualHosts puts the bucket of an S3-compatible server into the host name instead of the path.
+	UsesVirtualHosts bool `json:",omitzero"`
+	// UsesFIPS and UsesDualStack select those endpoints of Amazon S3.
+	UsesFIPS, UsesDualStack bool `json:",omitzero"`
+}
+
 // String omits the secrets.
 func (c Credential) String() string { return "credential for " + c.Endpoint }
 
@@ -49,7 +63,12 @@ type Settings struct {
 	StorageClass string   `ini:"storage_class"`
 	Tags         []string `ini:"tags"`
 	// EncryptionKey is a KMS key, or an Azure encryption scope.
-	EncryptionKey  string `ini:"encryption_key"`
+	EncryptionKey string `ini:"encryption_key"`
+	// ACL is a canned ACL of S3, or a predefined one of Cloud Storage. ServerSideEncryption is an algorithm of S3.
+	// Like EncryptionKey, they apply to every write, because a bucket policy may require them.
+	ACL                  string `ini:"acl"`
+	ServerSideEncryption string `ini:"server_side_encryption"`
+
 	RequesterPays  bool   `ini:"requester_pays"`
 	BillingProject string `ini:"billing_project"`
 	IsAnonymous    bool   `ini:"anonymous"`

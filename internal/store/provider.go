@@ -24,6 +24,8 @@ type Features struct {
 	HasPartRecords bool
 	// StreamsParts means that the writer is a PartStreamer that can stream.
 	StreamsParts bool
+	// StoresMD5 means that an object keeps Upload.MD5.
+	StoresMD5 bool
 	// ReadConcurrency is the useful number of concurrent reads, or zero if each occupies a thread.
 	ReadConcurrency int
 }
@@ -114,6 +116,12 @@ type ProviderChecker interface {
 type CRCReporter interface {
 	// ReadProviderCRC returns the CRC of a whole object. Its Algorithm is nil if there is none.
 	ReadProviderCRC(ctx context.Context, object Object) (checksum.CRC, error)
+}
+
+// MD5Reporter is implemented by a Store that may know the MD5 of an object without reading it.
+type MD5Reporter interface {
+	// ReadMD5 returns nil if there is none. The object's writer may have stated it, so it verifies nothing.
+	ReadMD5(ctx context.Context, object Object) ([]byte, error)
 }
 
 // RevisionSeparator separates a bucket's ETag or generation from the revision in the Version of a source object.

@@ -39,6 +39,8 @@ type Object struct {
 	Kind    Kind
 	// Class determines the price of a read.
 	Class StorageClass
+	// Archive is the tier of a source object with ClassOffline, or with a restored copy.
+	Archive Archive
 	// Mode holds permission bits. It is zero in a store that has none.
 	Mode    fs.FileMode
 	ModTime time.Time
@@ -165,6 +167,8 @@ type Upload struct {
 	Guard              PublishGuard
 	KeepsExisting      bool
 	ReplaceableVersion Version
+	// MD5 is that of the whole content, or nil if it is unknown. It is set for CompleteUpload only.
+	MD5 []byte
 }
 
 // Part is an aligned range of an upload, with its BLAKE3 chaining value.

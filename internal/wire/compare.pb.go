@@ -636,6 +636,8 @@ type InspectedObject struct {
 	IsArchivedCopy bool `protobuf:"varint,13,opt,name=is_archived_copy,json=isArchivedCopy,proto3" json:"is_archived_copy,omitempty"`
 	// With is_archived_copy: the result of store.DescribeProviderCRC, because an edit may have kept that metadata.
 	ArchivedCrc string `protobuf:"bytes,17,opt,name=archived_crc,json=archivedCrc,proto3" json:"archived_crc,omitempty"`
+	// The object is archived and no such copy. It is equal if the source's content has this checksum.
+	ArchivedChecksum *ContentChecksum `protobuf:"bytes,700,opt,name=archived_checksum,json=archivedChecksum,proto3" json:"archived_checksum,omitempty"`
 	// If the object has the source's content, a job from this source wrote it.
 	IsWrittenIfEqual bool `protobuf:"varint,14,opt,name=is_written_if_equal,json=isWrittenIfEqual,proto3" json:"is_written_if_equal,omitempty"`
 	// The object has another version than its receipt, and the checksum of that receipt, which names the source version.
@@ -780,6 +782,13 @@ func (x *InspectedObject) GetArchivedCrc() string {
 	return ""
 }
 
+func (x *InspectedObject) GetArchivedChecksum() *ContentChecksum {
+	if x != nil {
+		return x.ArchivedChecksum
+	}
+	return nil
+}
+
 func (x *InspectedObject) GetIsWrittenIfEqual() bool {
 	if x != nil {
 		return x.IsWrittenIfEqual
@@ -901,6 +910,67 @@ func (x *StagedExtent) GetLength() int64 {
 	return 0
 }
 
+// ContentChecksum is as in package store.
+type ContentChecksum struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Algorithm     string                 `protobuf:"bytes,1,opt,name=algorithm,proto3" json:"algorithm,omitempty"`
+	PartSize      int64                  `protobuf:"varint,2,opt,name=part_size,json=partSize,proto3" json:"part_size,omitempty"`
+	Sum           []byte                 `protobuf:"bytes,3,opt,name=sum,proto3" json:"sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ContentChecksum) Reset() {
+	*x = ContentChecksum{}
+	mi := &file_wire_compare_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ContentChecksum) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ContentChecksum) ProtoMessage() {}
+
+func (x *ContentChecksum) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_compare_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ContentChecksum.ProtoReflect.Descriptor instead.
+func (*ContentChecksum) Descriptor() ([]byte, []int) {
+	return file_wire_compare_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ContentChecksum) GetAlgorithm() string {
+	if x != nil {
+		return x.Algorithm
+	}
+	return ""
+}
+
+func (x *ContentChecksum) GetPartSize() int64 {
+	if x != nil {
+		return x.PartSize
+	}
+	return 0
+}
+
+func (x *ContentChecksum) GetSum() []byte {
+	if x != nil {
+		return x.Sum
+	}
+	return nil
+}
+
 var File_wire_compare_proto protoreflect.FileDescriptor
 
 const file_wire_compare_proto_rawDesc = "" +
@@ -961,7 +1031,7 @@ const file_wire_compare_proto_rawDesc = "" +
 	"\aobjects\x18\x01 \x03(\v2\x1b.hopcopy.v1.InspectedObjectR\aobjects\x12\"\n" +
 	"\n" +
 	"free_bytes\x18\x0f \x01(\x03H\x00R\tfreeBytes\x88\x01\x01B\r\n" +
-	"\v_free_bytes\"\xfb\x05\n" +
+	"\v_free_bytes\"\xc6\x06\n" +
 	"\x0fInspectedObject\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04copy\x18\n" +
@@ -980,7 +1050,8 @@ const file_wire_compare_proto_rawDesc = "" +
 	"\x0fattributes_hash\x18\t \x01(\x06R\x0eattributesHash\x12d\n" +
 	"\x13optional_attributes\x18\f \x03(\v23.hopcopy.v1.InspectedObject.OptionalAttributesEntryR\x12optionalAttributes\x12(\n" +
 	"\x10is_archived_copy\x18\r \x01(\bR\x0eisArchivedCopy\x12!\n" +
-	"\farchived_crc\x18\x11 \x01(\tR\varchivedCrc\x12-\n" +
+	"\farchived_crc\x18\x11 \x01(\tR\varchivedCrc\x12I\n" +
+	"\x11archived_checksum\x18\xbc\x05 \x01(\v2\x1b.hopcopy.v1.ContentChecksumR\x10archivedChecksum\x12-\n" +
 	"\x13is_written_if_equal\x18\x0e \x01(\bR\x10isWrittenIfEqual\x12&\n" +
 	"\x0fhas_same_source\x18\x10 \x01(\bR\rhasSameSource\x1aE\n" +
 	"\x17OptionalAttributesEntry\x12\x10\n" +
@@ -995,7 +1066,11 @@ const file_wire_compare_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\">\n" +
 	"\fStagedExtent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\x03R\x06lengthB*Z(github.com/hopcopy/hopcopy/internal/wireb\x06proto3"
+	"\x06length\x18\x02 \x01(\x03R\x06length\"^\n" +
+	"\x0fContentChecksum\x12\x1c\n" +
+	"\talgorithm\x18\x01 \x01(\tR\talgorithm\x12\x1b\n" +
+	"\tpart_size\x18\x02 \x01(\x03R\bpartSize\x12\x10\n" +
+	"\x03sum\x18\x03 \x01(\fR\x03sumB*Z(github.com/hopcopy/hopcopy/internal/wireb\x06proto3"
 
 var (
 	file_wire_compare_proto_rawDescOnce sync.Once
@@ -1009,7 +1084,7 @@ func file_wire_compare_proto_rawDescGZIP() []byte {
 	return file_wire_compare_proto_rawDescData
 }
 
-var file_wire_compare_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_wire_compare_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_wire_compare_proto_goTypes = []any{
 	(*ListInventoryRequest)(nil),   // 0: hopcopy.v1.ListInventoryRequest
 	(*ListInventoryResponse)(nil),  // 1: hopcopy.v1.ListInventoryResponse
@@ -1022,24 +1097,26 @@ var file_wire_compare_proto_goTypes = []any{
 	(*InspectedObject)(nil),        // 8: hopcopy.v1.InspectedObject
 	(*PublishCondition)(nil),       // 9: hopcopy.v1.PublishCondition
 	(*StagedExtent)(nil),           // 10: hopcopy.v1.StagedExtent
-	nil,                            // 11: hopcopy.v1.ListInventoryResponse.DirectoryModesEntry
-	nil,                            // 12: hopcopy.v1.InspectedObject.OptionalAttributesEntry
-	nil,                            // 13: hopcopy.v1.PublishCondition.ReplaceableVersionsEntry
+	(*ContentChecksum)(nil),        // 11: hopcopy.v1.ContentChecksum
+	nil,                            // 12: hopcopy.v1.ListInventoryResponse.DirectoryModesEntry
+	nil,                            // 13: hopcopy.v1.InspectedObject.OptionalAttributesEntry
+	nil,                            // 14: hopcopy.v1.PublishCondition.ReplaceableVersionsEntry
 }
 var file_wire_compare_proto_depIdxs = []int32{
-	11, // 0: hopcopy.v1.ListInventoryResponse.directory_modes:type_name -> hopcopy.v1.ListInventoryResponse.DirectoryModesEntry
+	12, // 0: hopcopy.v1.ListInventoryResponse.directory_modes:type_name -> hopcopy.v1.ListInventoryResponse.DirectoryModesEntry
 	4,  // 1: hopcopy.v1.ListInventoryResponse.missing_objects:type_name -> hopcopy.v1.ReceiptedKeys
 	4,  // 2: hopcopy.v1.ListRemovedResponse.keys:type_name -> hopcopy.v1.ReceiptedKeys
 	6,  // 3: hopcopy.v1.InspectObjectsRequest.layout:type_name -> hopcopy.v1.PartLayout
 	8,  // 4: hopcopy.v1.InspectObjectsResponse.objects:type_name -> hopcopy.v1.InspectedObject
 	10, // 5: hopcopy.v1.InspectedObject.staged_extents:type_name -> hopcopy.v1.StagedExtent
-	12, // 6: hopcopy.v1.InspectedObject.optional_attributes:type_name -> hopcopy.v1.InspectedObject.OptionalAttributesEntry
-	13, // 7: hopcopy.v1.PublishCondition.replaceable_versions:type_name -> hopcopy.v1.PublishCondition.ReplaceableVersionsEntry
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	13, // 6: hopcopy.v1.InspectedObject.optional_attributes:type_name -> hopcopy.v1.InspectedObject.OptionalAttributesEntry
+	11, // 7: hopcopy.v1.InspectedObject.archived_checksum:type_name -> hopcopy.v1.ContentChecksum
+	14, // 8: hopcopy.v1.PublishCondition.replaceable_versions:type_name -> hopcopy.v1.PublishCondition.ReplaceableVersionsEntry
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_wire_compare_proto_init() }
@@ -1054,7 +1131,7 @@ func file_wire_compare_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_compare_proto_rawDesc), len(file_wire_compare_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

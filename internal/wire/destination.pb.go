@@ -960,8 +960,10 @@ type UploadReference struct {
 	Condition *PublishCondition `protobuf:"bytes,16,opt,name=condition,proto3" json:"condition,omitempty"`
 	// The result of store.Attributes.HashForCopy, for the intent of a completion.
 	AttributesHash uint64 `protobuf:"fixed64,17,opt,name=attributes_hash,json=attributesHash,proto3" json:"attributes_hash,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in store.Upload.
+	Md5           []byte `protobuf:"bytes,700,opt,name=md5,proto3" json:"md5,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UploadReference) Reset() {
@@ -1069,6 +1071,13 @@ func (x *UploadReference) GetAttributesHash() uint64 {
 		return x.AttributesHash
 	}
 	return 0
+}
+
+func (x *UploadReference) GetMd5() []byte {
+	if x != nil {
+		return x.Md5
+	}
+	return nil
 }
 
 type WriteReceiptsRequest struct {
@@ -1458,7 +1467,7 @@ const file_wire_destination_proto_rawDesc = "" +
 	"\auploads\x18\x01 \x03(\v2\x1b.hopcopy.v1.UploadReferenceR\auploads\x12\x1f\n" +
 	"\vmay_replace\x18\x02 \x01(\bR\n" +
 	"mayReplace\x12<\n" +
-	"\breceipts\x18\x03 \x01(\v2 .hopcopy.v1.WriteReceiptsRequestR\breceipts\"\xec\x02\n" +
+	"\breceipts\x18\x03 \x01(\v2 .hopcopy.v1.WriteReceiptsRequestR\breceipts\"\xff\x02\n" +
 	"\x0fUploadReference\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x18\n" +
@@ -1471,7 +1480,8 @@ const file_wire_destination_proto_rawDesc = "" +
 	"\fparent_modes\x18\b \x01(\fR\vparentModes\x12\x1a\n" +
 	"\bchecksum\x18\x0f \x01(\fR\bchecksum\x12:\n" +
 	"\tcondition\x18\x10 \x01(\v2\x1c.hopcopy.v1.PublishConditionR\tcondition\x12'\n" +
-	"\x0fattributes_hash\x18\x11 \x01(\x06R\x0eattributesHash\"\x8b\x02\n" +
+	"\x0fattributes_hash\x18\x11 \x01(\x06R\x0eattributesHash\x12\x11\n" +
+	"\x03md5\x18\xbc\x05 \x01(\fR\x03md5\"\x8b\x02\n" +
 	"\x14WriteReceiptsRequest\x12#\n" +
 	"\rsegment_index\x18\x02 \x01(\x04R\fsegmentIndex\x12\x1d\n" +
 	"\n" +

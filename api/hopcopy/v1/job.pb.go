@@ -290,9 +290,13 @@ type BucketOptions struct {
 	// The Google Cloud project that requester_pays bills.
 	BillingProject string `protobuf:"bytes,5,opt,name=billing_project,json=billingProject,proto3" json:"billing_project,omitempty"`
 	// Send no credentials.
-	Anonymous     bool `protobuf:"varint,6,opt,name=anonymous,proto3" json:"anonymous,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Anonymous bool `protobuf:"varint,6,opt,name=anonymous,proto3" json:"anonymous,omitempty"`
+	// The canned or predefined ACL of every written object.
+	Acl string `protobuf:"bytes,7,opt,name=acl,proto3" json:"acl,omitempty"`
+	// The x-amz-server-side-encryption header of every written object.
+	ServerSideEncryption string `protobuf:"bytes,8,opt,name=server_side_encryption,json=serverSideEncryption,proto3" json:"server_side_encryption,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *BucketOptions) Reset() {
@@ -365,6 +369,20 @@ func (x *BucketOptions) GetAnonymous() bool {
 		return x.Anonymous
 	}
 	return false
+}
+
+func (x *BucketOptions) GetAcl() string {
+	if x != nil {
+		return x.Acl
+	}
+	return ""
+}
+
+func (x *BucketOptions) GetServerSideEncryption() string {
+	if x != nil {
+		return x.ServerSideEncryption
+	}
+	return ""
 }
 
 // RequestFees is what a bucket's request costs beyond the price of its region.
@@ -3842,14 +3860,16 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"object_key\x18\b \x01(\tR\tobjectKey\x12,\n" +
 	"\x05rules\x18\x14 \x03(\v2\x16.hopcopy.v1.FilterRuleR\x05rules\x12\x19\n" +
 	"\apartner\x18\xd8\x04 \x01(\tR\apartner\x12C\n" +
-	"\x0finternet_access\x18\x1e \x01(\v2\x1a.hopcopy.v1.InternetAccessR\x0einternetAccess\"\xdd\x01\n" +
+	"\x0finternet_access\x18\x1e \x01(\v2\x1a.hopcopy.v1.InternetAccessR\x0einternetAccess\"\xa5\x02\n" +
 	"\rBucketOptions\x12#\n" +
 	"\rstorage_class\x18\x01 \x01(\tR\fstorageClass\x12%\n" +
 	"\x0eencryption_key\x18\x02 \x01(\tR\rencryptionKey\x12\x12\n" +
 	"\x04tags\x18\x03 \x03(\tR\x04tags\x12%\n" +
 	"\x0erequester_pays\x18\x04 \x01(\bR\rrequesterPays\x12'\n" +
 	"\x0fbilling_project\x18\x05 \x01(\tR\x0ebillingProject\x12\x1c\n" +
-	"\tanonymous\x18\x06 \x01(\bR\tanonymous\"\xa8\x01\n" +
+	"\tanonymous\x18\x06 \x01(\bR\tanonymous\x12\x10\n" +
+	"\x03acl\x18\a \x01(\tR\x03acl\x124\n" +
+	"\x16server_side_encryption\x18\b \x01(\tR\x14serverSideEncryption\"\xa8\x01\n" +
 	"\vRequestFees\x12)\n" +
 	"\x10read_nanodollars\x18\x01 \x01(\x03R\x0freadNanodollars\x12+\n" +
 	"\x11write_nanodollars\x18\x02 \x01(\x03R\x10writeNanodollars\x12'\n" +

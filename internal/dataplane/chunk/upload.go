@@ -15,7 +15,7 @@ func EncodeUpload(upload store.Upload) *wire.UploadReference {
 	return &wire.UploadReference{
 		Key: []byte(object.Key), Size: int64(object.Size), Version: []byte(object.Version), Mode: uint32(object.Mode),
 		MtimeSeconds: object.ModTime.Unix(), MtimeNanos: int32(object.ModTime.Nanosecond()),
-		PartSize: int64(upload.PartSize), ParentModes: []byte(object.ParentModes),
+		PartSize: int64(upload.PartSize), ParentModes: []byte(object.ParentModes), Md5: upload.MD5,
 	}
 }
 
@@ -30,6 +30,6 @@ func DecodeUpload(reference *wire.UploadReference) store.Upload {
 			ModTime:     time.Unix(reference.GetMtimeSeconds(), int64(reference.GetMtimeNanos())),
 			ParentModes: store.DirectoryModes(reference.GetParentModes()),
 		},
-		PartSize: units.Bytes(reference.GetPartSize()),
+		PartSize: units.Bytes(reference.GetPartSize()), MD5: reference.GetMd5(),
 	}
 }

@@ -2,6 +2,7 @@ package compare
 
 import (
 	"context"
+	"crypto/md5"
 	"errors"
 	"fmt"
 	"hash"
@@ -47,5 +48,10 @@ func (h *hasher) hashEntry(ctx context.Context, entry *manifest.Entry) error {
 		}
 	}
 	entry.Checksum = verified
+	for _, digest := range entry.ListedDigests {
+		if len(digest) == md5.Size && entry.Size > manifest.MinBucketPartSize {
+			entry.ListedMD5 = digest
+		}
+	}
 	return nil
 }

@@ -31,6 +31,8 @@ type comparison struct {
 	getChecksum   func() (checksum.Digest, error)
 	getAttributes func() (store.Attributes, error)
 	hasCRC        func(expected string) (bool, error)
+	// readDigest is zero until hasChecksum has read the source object.
+	readDigest checksum.Digest
 }
 
 // decideCopies fails only the destinations whose comparison needs a source object that cannot be read.
@@ -53,7 +55,7 @@ func (c *comparison) decideCopies(ctx context.Context) error {
 			}
 			continue
 		}
-		facts, err := c.collectFacts(inspected)
+		facts, err := c.collectFacts(ctx, inspected)
 		switch {
 		case isObjectFailure(err):
 			entry.FailDestinations(1<<index, decision.SourceFailure, describeFailure(err))
@@ -70,10 +72,10 @@ func (c *comparison) decideCopies(ctx context.Context) error {
 	return nil
 }
 
-func (c *comparison) collectFacts(inspected inspectedCopy) (facts decision.Facts, err error) {
+func (c *comparison) collectFacts(ctx context.Context, inspected inspectedCopy) (facts decision.Facts, err error) {
 	facts = DecodeFacts(inspected.InspectedObject)
 	facts.IsFromCopy = c.entry.IsFromCopy
-	facts.Content, err = c.compareContent(inspected)
+	facts.Content, err = c.compareContent(ctx, inspected)
 	if c.entry.Class == store.ClassOffline && c.stage == duringListing || errors.Is(err, bucket.ErrArchived) {
 		facts.Source = decision.SourceArchived
 	}
@@ -101,22 +103,30 @@ func (c *comparison) collectFacts(inspected inspectedCopy) (facts decision.Facts
 	return facts, err
 }
 
-func (c *comparison) compareContent(inspected inspectedCopy) (decision.Content, error) {
-	if len(inspected.GetChecksum()) == 0 && !inspected.GetIsArchivedCopy() {
-		return decision.ContentDifferent, nil
+// compareBytes reports whether the copy is known to have the bytes of the source object.
+func (c *comparison) compareBytes(ctx context.Context, inspected inspectedCopy) (bool, error) {
+	switch {
+	case inspected.GetArchivedChecksum() != nil:
+		return c.hasChecksum(ctx, inspected.ArchivedChecksum)
+	case len(inspected.GetChecksum()) == 0 && !inspected.GetIsArchivedCopy():
+		return false, nil
 	}
 	digest, err := c.getChecksum()
+	if err == nil && inspected.ArchivedCrc != "" {
+		return c.hasCRC(inspected.ArchivedCrc)
+	}
+	return inspected.IsArchivedCopy || slices.Equal(inspected.Checksum, digest[:]), err
+}
+
+func (c *comparison) compareContent(ctx context.Context, inspected inspectedCopy) (decision.Content, error) {
+	isEqual, err := c.compareBytes(ctx, inspected)
 	if err != nil {
 		return decision.ContentUnknown, err
-	}
-	isEqual := inspected.IsArchivedCopy || slices.Equal(inspected.Checksum, digest[:])
-	if inspected.ArchivedCrc != "" {
-		if isEqual, err = c.hasCRC(inspected.ArchivedCrc); err != nil {
-			return decision.ContentUnknown, err
-		}
+	} else if !isEqual {
+		return decision.ContentDifferent, nil
 	}
 	isFromReceipt := inspected.HasSourceVersion || decision.Copy(inspected.Copy) == decision.CopyConsumed
-	if isEqual && inspected.AttributesHash != 0 && !isFromReceipt {
+	if inspected.AttributesHash != 0 && !isFromReceipt {
 		attributes, err := c.getAttributes()
 		if err != nil {
 			return decision.ContentUnknown, err
@@ -142,7 +152,11 @@ func (c *comparison) resolveChecksum(ctx context.Context) (checksum.Digest, erro
 	if isKnown && c.stage != duringTransfer {
 		return known, nil
 	}
-	digest, err := c.hasher.hashObject(ctx, c.entry.Object)
+	digest := c.readDigest
+	var err error
+	if digest == (checksum.Digest{}) {
+		digest, err = c.hasher.hashObject(ctx, c.entry.Object)
+	}
 	if err == nil && isKnown && known != digest {
 		err = store.ErrChanged // Another destination was recorded with different content for this version.
 	}

@@ -308,7 +308,7 @@ func (i *inspection) describeContent(ctx context.Context) (err error) {
 	case i.copy == decision.CopyAbsent || !i.hasSizeOfSource():
 		return nil
 	case errors.Is(i.readErr, bucket.ErrArchived):
-		return i.recognizeArchivedCopy(ctx)
+		return i.describeArchivedObject(ctx)
 	case i.digest == checksum.Digest{}:
 		return nil
 	}

@@ -141,19 +141,25 @@ func (m *rangeMatcher) emitRange(
 	} else if count == 0 {
 		matched.nextKey = m.getKeyAfterShard()
 	}
-	if err := m.matchEntries(matched); err != nil {
+	if err := m.matchEntries(ctx, matched); err != nil {
 		return nil, err
 	}
 	m.startAfter = lastKey
 	return entries[count:], m.emit(matched)
 }
 
-func (m *rangeMatcher) matchEntries(matched *keyRange) error {
+func (m *rangeMatcher) matchEntries(ctx context.Context, matched *keyRange) error {
+	unrecordedMasks := make([]uint32, len(matched.entries))
+	var tiered []tieredEntry
 	for entryIndex := range matched.entries {
 		entry := &matched.entries[entryIndex]
 		source := computeFingerprint(m.Salt, &entry.Object, entry.Version)
 		state := m.classifySource(entry)
-		var unrecordedMask uint32
+		var archivedDecisions []decision.Decision
+		if entry.Archive == store.ArchiveUnknown && state == decision.SourcePresent && m.needsTiers() {
+			archivedDecisions = slices.Clone(entry.Decisions)
+			tiered = append(tiered, tieredEntry{entry, archivedDecisions})
+		}
 		for index := range bitmask.IterateIndexes(entry.GetMask(decision.Inspect)) {
 			inventory := m.inventories[index]
 			facts, isUnrecorded, err := inventory.matchObject(&entry.Object, source)
@@ -162,7 +168,7 @@ func (m *rangeMatcher) matchEntries(matched *keyRange) error {
 			}
 			facts.Source = state
 			if isUnrecorded {
-				unrecordedMask |= 1 << index
+				unrecordedMasks[entryIndex] |= 1 << index
 			}
 			setsMode := facts.Copy == decision.CopyUnmodified && state != decision.SourceRecent &&
 				decision.MaySetMode(facts, m.options)
@@ -176,20 +182,35 @@ func (m *rangeMatcher) matchEntries(matched *keyRange) error {
 				}
 			}
 			entry.Decisions[index] = decision.Decide(facts, m.options)
+			if facts.Source = decision.SourceArchived; archivedDecisions != nil {
+				archivedDecisions[index] = decision.Decide(facts, m.options)
+			}
 		}
-		if state == decision.SourceArchived && m.options.SkipsArchived && len(entry.ListedDigests) > 0 {
+	}
+	if err := m.resolveTiers(ctx, tiered); err != nil {
+		return fmt.Errorf("read the access tiers of the source: %w", err)
+	}
+	m.scheduleReads(matched, unrecordedMasks)
+	return m.findReceiptedKeys(matched)
+}
+
+// scheduleReads chooses the objects that the listing hashes. unrecordedMasks is indexed like the entries.
+func (m *rangeMatcher) scheduleReads(matched *keyRange, unrecordedMasks []uint32) {
+	for entryIndex := range matched.entries {
+		entry := &matched.entries[entryIndex]
+		if entry.Class == store.ClassOffline && m.options.SkipsArchived && len(entry.ListedDigests) > 0 &&
+			!m.isTooRecent(&entry.Object) {
 			// No destination counts an object whose listed checksum cannot be checked.
 			entry.ListedDigests = nil
 			entry.SetDecisions(entry.SelectMask(^decision.Omitting),
 				decision.Decision{Action: decision.Defer, Reason: decision.Archived})
 		}
-		inspectMask, isChecked := m.scheduleHashing(entry, unrecordedMask)
+		inspectMask, isChecked := m.scheduleHashing(entry, unrecordedMasks[entryIndex])
 		matched.inspectMasks[entryIndex] = inspectMask
 		if isChecked && !entry.HasReason(decision.SourceFailure) {
 			matched.checked = append(matched.checked, entry)
 		}
 	}
-	return m.findReceiptedKeys(matched)
 }
 
 func (m *rangeMatcher) classifySource(entry *manifest.Entry) decision.Source {

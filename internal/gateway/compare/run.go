@@ -88,6 +88,9 @@ type Config struct {
 	IsDryRun bool
 	// ReadChecker, if set, makes a dry run fail the unreadable objects of Source too.
 	ReadChecker store.ReadChecker
+	// ArchiveInspector and PrefixProber are those of Source. They may be nil.
+	ArchiveInspector store.ArchiveInspector
+	PrefixProber     store.PrefixProber
 	// Salt seeds the fingerprints. Zero selects a random one.
 	// A destination may answer from its previous scan with the same salt.
 	Salt uint64
@@ -164,6 +167,9 @@ func Run(ctx context.Context, config Config) (final *wire.ListCheckpoint, err er
 		func(ctx context.Context, matched *keyRange) (_ *keyRange, err error) {
 			if err = config.reconcileRange(ctx, reconciler, matched); err == nil {
 				err = reconciler.failOversizeObjects(ctx, matched.entries)
+			}
+			if err == nil {
+				err = config.omitDirectoryMarkers(ctx, reconciler, matched)
 			}
 			if err == nil && config.CheckEntries != nil {
 				err = config.CheckEntries(ctx, matched.entries)

@@ -11,6 +11,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -40,6 +41,9 @@ func (d *Destination) copyObject(ctx context.Context, target store.Store, pass *
 			return err
 		}
 		request := request
+		request.StoresMD5 = storeurl.GetFeatures(
+			d.config.Assignment.GetSpec().GetDestinations()[d.config.Index].GetUrl(),
+		).StoresMD5
 		if needsIntent(writer, entry.Object, entry.MayReplace(), false) || needsIntent(writer, entry.Object, false, true) {
 			attributesHash := request.Attributes.HashForCopy(entry.Object)
 			request.Guard = d.buildUploadGuard(entry.Object, attributesHash, pass.GetStartUnixNanos())
@@ -78,6 +82,7 @@ func decodeCopyRequest(encoded *wire.CopyObjectRequest) (reuse.Request, *manifes
 	entry := &segment.Entries[0]
 	request := reuse.Request{
 		Source: entry.Object, Attributes: store.Attributes{}, Checksum: entry.Checksum, OriginKey: entry.Origins[0].Key,
+		MD5: []byte(entry.ListedMD5),
 	}
 	for pair := range slices.Chunk(encoded.Attributes, 2) {
 		request.Attributes[string(pair[0])] = string(pair[1])

@@ -33,6 +33,9 @@ type Request struct {
 	// Checksum was computed from the source object.
 	Checksum  checksum.Digest
 	OriginKey string
+	// MD5 is as in store.Upload. If it is empty, a store that keeps one gets that of the origin.
+	MD5       []byte
+	StoresMD5 bool
 	// The other fields are as in store.WholeObject.
 	Guard              store.PublishGuard
 	KeepsExisting      bool
@@ -197,6 +200,12 @@ func (o *objectCopy) copyParts(ctx context.Context, origin store.Object) (versio
 	upload := o.buildUpload()
 	// The parts are unverified until all are read, so they must not share their upload with those of a transfer.
 	upload.Source.Version = upload.Source.Version.AppendOrigin(origin)
+	upload.MD5 = o.MD5
+	if reporter, isSupported := o.target.(store.MD5Reporter); isSupported && o.StoresMD5 && len(o.MD5) == 0 {
+		if upload.MD5, err = reporter.ReadMD5(ctx, origin); err != nil {
+			return "", convertReadError(err)
+		}
+	}
 	if err = o.stageParts(ctx, upload, origin); err == nil {
 		upload.KeepsExisting, upload.ReplaceableVersion = o.KeepsExisting, o.ReplaceableVersion
 		upload.Guard = func(ctx context.Context, digest checksum.Digest) error {

@@ -25,7 +25,11 @@ const maxDeferringChunkCount = 16
 func (u *upload) startCompletion(ctx context.Context, destinationIndex int) {
 	s := u.sender
 	s.operations.Go(func() {
-		if err := cmp.Or(u.pinChecksum(), u.readAttributes(ctx, destinationIndex)); err != nil {
+		if err := cmp.Or(
+			u.pinChecksum(),
+			u.readAttributes(ctx, destinationIndex),
+			u.findMD5(ctx, destinationIndex),
+		); err != nil {
 			s.tracker.recordError(u.entryIndex, 1<<destinationIndex, err)
 		} else {
 			s.completer.addUpload(ctx, destinationIndex, u)
@@ -49,11 +53,30 @@ func (u *upload) readAttributes(ctx context.Context, destinationIndex int) error
 	return err
 }
 
+// findMD5 prefers the user's checksum list, which the content has passed, to what the source states.
+func (u *upload) findMD5(ctx context.Context, destinationIndex int) (err error) {
+	s := u.sender
+	if !storeurl.GetFeatures(s.source.destinations[destinationIndex].url).StoresMD5 || u.md5.Load() != nil {
+		return nil
+	}
+	sum := []byte(s.tracker.entries[u.entryIndex].ListedMD5)
+	if reporter, isSupported := s.stores.source.(store.MD5Reporter); isSupported && len(sum) == 0 {
+		sum, err = reporter.ReadMD5(ctx, u.Source)
+	}
+	if len(sum) > 0 {
+		u.md5.Store(&sum)
+	}
+	return err
+}
+
 // encodeReference includes the pinned checksum, so that a destination publishes no other content.
 func (u *upload) encodeReference() *wire.UploadReference {
 	published := u.Upload
 	if attributes := u.attributes.Load(); attributes != nil {
 		attributes.RestoreModTime(&published.Source)
+	}
+	if sum := u.md5.Load(); sum != nil {
+		published.MD5 = *sum
 	}
 	reference := chunk.EncodeUpload(published)
 	tracker := u.sender.tracker

@@ -257,6 +257,8 @@ func (s *Source) buildListingConfig(stores *stores, pass *wire.Pass, task *wire.
 	}
 	config.GetAncestorStore = s.config.GetAncestorStore
 	config.ReadChecker, _ = source.(store.ReadChecker)
+	config.ArchiveInspector, _ = source.(store.ArchiveInspector)
+	config.PrefixProber, _ = source.(store.PrefixProber)
 	if err := config.ApplySelection(s.config.Assignment.GetSpec()); err != nil {
 		return config, outcome.WithClass(outcome.Fatal, err)
 	}

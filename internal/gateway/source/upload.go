@@ -35,6 +35,8 @@ type upload struct {
 	check *rangecheck.Check
 	// attributes is set before the completion, if a directory needs the modification time in them.
 	attributes atomic.Pointer[store.Attributes]
+	// md5 is set before the completion, if a destination stores it.
+	md5 atomic.Pointer[[]byte]
 }
 
 // startUpload starts the deliveries of the entry's parts that are not staged.

@@ -18,6 +18,7 @@ var segmentFormat = recordfile.Format{Magic: "HCSG", Version: 10}
 
 const (
 	typicalEntryBytes = 64
+	classCount        = uint64(store.ClassOffline) + 1
 	// MaxDestinationCount is the number of decisions that an entry can hold.
 	MaxDestinationCount = 32
 )
@@ -28,6 +29,7 @@ const (
 	entryHasChecksum
 	entryHasListedDigests
 	entryHasSiblings
+	entryHasListedMD5
 	entryFlagLimit
 )
 
@@ -106,12 +108,13 @@ func writeEntry(writer *recordfile.Writer, previous, entry *Entry) {
 	writer.WriteUint(uint64(len(entry.Decisions)))
 	writer.WriteDelta(previous.Key, entry.Key)
 	writer.WriteUint(uint64(entry.Kind))
-	writer.WriteUint(uint64(entry.Class))
+	writer.WriteUint(uint64(entry.Archive)*classCount + uint64(entry.Class))
 	writer.WriteUint(uint64(entry.Mode))
 	writer.WriteDelta(string(previous.ParentModes), string(entry.ParentModes))
 	writer.WriteUint(uint64(entry.Role))
 	hasChecksum := entry.Checksum != checksum.Digest{}
 	writer.WriteUint(selectBit(entry.IsFromCopy, entryIsFromCopy) | selectBit(hasChecksum, entryHasChecksum) |
+		selectBit(entry.ListedMD5 != "", entryHasListedMD5) |
 		selectBit(len(entry.ListedDigests) > 0, entryHasListedDigests) | selectBit(entry.HasSiblings, entryHasSiblings))
 	for index := range entry.Decisions {
 		writeDecision(writer, entry, index)
@@ -130,6 +133,9 @@ func writeEntry(writer *recordfile.Writer, previous, entry *Entry) {
 	if hasChecksum {
 		writer.WriteFixed(entry.Checksum[:])
 	}
+	if entry.ListedMD5 != "" {
+		writer.WriteText(string(entry.ListedMD5))
+	}
 	if len(entry.ListedDigests) > 0 {
 		writer.WriteUint(uint64(len(entry.ListedDigests)))
 		for _, digest := range entry.ListedDigests {
@@ -141,7 +147,8 @@ func writeEntry(writer *recordfile.Writer, previous, entry *Entry) {
 func readEntry(reader *recordfile.Reader, previous, entry *Entry) {
 	entry.Key = reader.ReadDelta(previous.Key)
 	entry.Kind = store.Kind(reader.ReadUint(uint64(store.KindDirectory)))
-	entry.Class = store.StorageClass(reader.ReadUint(uint64(store.ClassOffline)))
+	storage := reader.ReadUint((uint64(store.MaxArchive)+1)*classCount - 1)
+	entry.Archive, entry.Class = store.Archive(storage/classCount), store.StorageClass(storage%classCount)
 	entry.Mode = fs.FileMode(reader.ReadUint(math.MaxUint32))
 	entry.ParentModes = store.DirectoryModes(reader.ReadDelta(string(previous.ParentModes)))
 	entry.Role = Role(reader.ReadUint(uint64(RoleAbsent)))
@@ -167,6 +174,9 @@ func readEntry(reader *recordfile.Reader, previous, entry *Entry) {
 	}
 	if flags&entryHasChecksum != 0 {
 		reader.ReadFixed(entry.Checksum[:])
+	}
+	if flags&entryHasListedMD5 != 0 {
+		entry.ListedMD5 = keylist.Digest(reader.ReadText())
 	}
 	if flags&entryHasListedDigests != 0 {
 		for range reader.ReadUint(recordfile.MaxRecords) {

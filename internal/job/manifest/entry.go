@@ -52,6 +52,8 @@ type Entry struct {
 	Checksum checksum.Digest
 	// ListedDigests holds the checksums that the user expects, until the object has been checked.
 	ListedDigests []keylist.Digest
+	// ListedMD5 is the MD5 among those once the object has passed, if a bucket may get it in several parts.
+	ListedMD5 keylist.Digest
 }
 
 // Stage orders a segment relative to the others. The zero value is that of ordinary segments.
@@ -147,7 +149,7 @@ func (e *Entry) RestrictWork(mask uint32) bool {
 
 // CountTextBytes returns the total length of the entry's variable-length fields.
 func (e *Entry) CountTextBytes() int {
-	total := len(e.Key) + len(e.Version) + len(e.ParentModes)
+	total := len(e.Key) + len(e.Version) + len(e.ParentModes) + len(e.ListedMD5)
 	for index := range e.Decisions {
 		total += len(e.Decisions[index].Version) + len(e.Decisions[index].Cause)
 	}

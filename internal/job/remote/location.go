@@ -12,6 +12,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/backend"
+	"github.com/hopcopy/hopcopy/internal/store/bucket"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 )
 
@@ -24,7 +25,7 @@ func ExtractOptions(location *hopcopyv1.Location) store.Options {
 		Settings: store.Settings{
 			StorageClass: options.GetStorageClass(), Tags: options.GetTags(), EncryptionKey: options.GetEncryptionKey(),
 			RequesterPays: options.GetRequesterPays(), BillingProject: options.GetBillingProject(),
-			IsAnonymous: options.GetAnonymous(),
+			IsAnonymous: options.GetAnonymous(), ACL: options.GetAcl(), ServerSideEncryption: options.GetServerSideEncryption(),
 		},
 		Fees: store.RequestFees{
 			Read: units.Money(fees.GetReadNanodollars()), Write: units.Money(fees.GetWriteNanodollars()),
@@ -50,7 +51,7 @@ func (r Remote) applyToLocation(ctx context.Context, location *hopcopyv1.Locatio
 	location.Options = &hopcopyv1.BucketOptions{
 		StorageClass: r.Settings.StorageClass, Tags: r.Settings.Tags, EncryptionKey: r.Settings.EncryptionKey,
 		RequesterPays: r.Settings.RequesterPays, BillingProject: r.Settings.BillingProject,
-		Anonymous: r.Settings.IsAnonymous,
+		Anonymous: r.Settings.IsAnonymous, Acl: r.Settings.ACL, ServerSideEncryption: r.Settings.ServerSideEncryption,
 	}
 	return nil
 }
@@ -70,7 +71,7 @@ func (f File) ResolveLocation(ctx context.Context, location *hopcopyv1.Location)
 		} else if err != nil {
 			return err
 		}
-		location.Url = named.Scheme + "://" + strings.Trim(path, "/")
+		location.Url, _ = storeurl.Canonicalize(named.Scheme + "://" + strings.Trim(path, "/"))
 		if path == "" && named.URL != "" {
 			location.Url = named.URL
 		}
@@ -102,6 +103,9 @@ func (f File) NewLoader(location *hopcopyv1.Location) store.CredentialLoader {
 			}
 			if err == nil && named.HasClusterCredentials {
 				err = fmt.Errorf("%w %q: only the cluster has its credentials", ErrUnknown, named.Name)
+			}
+			if err == nil && named.CACertificatePath != "" {
+				named.Credential.Transport.CABundle, err = bucket.ReadCABundle(named.CACertificatePath)
 			}
 			return named.Credential, err
 		}

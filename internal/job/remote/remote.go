@@ -41,9 +41,33 @@ type Remote struct {
 	// HasClusterCredentials means that only the coordinators' remote of this name has the credentials.
 	HasClusterCredentials bool `ini:"cluster_credentials"`
 	// SASURL stands for the endpoint, the token and the URL of an Azure container.
-	SASURL     string           `ini:"sas_url"`
-	Credential store.Credential `ini:"-"`
-	Settings   store.Settings   `ini:"-"`
+	SASURL string `ini:"sas_url"`
+	// CACertificatePath is the file of Credential.Transport.CABundle.
+	CACertificatePath string           `ini:"ca_cert"`
+	Credential        store.Credential `ini:"-"`
+	Settings          store.Settings   `ini:"-"`
+}
+
+// rcloneKeys holds the keys that set a field of another name.
+type rcloneKeys struct {
+	ObjectACL      string `ini:"object_acl"`
+	KMSKeyID       string `ini:"sse_kms_key_id"`
+	AccessTier     string `ini:"access_tier"`
+	ForcePathStyle bool   `ini:"force_path_style"`
+}
+
+func (k rcloneKeys) applyToRemote(r *Remote) error {
+	r.Credential.Transport.UsesVirtualHosts = !k.ForcePathStyle
+	setField := func(field *string, value, keys string) error {
+		if *field != "" && value != "" {
+			return fmt.Errorf("%s are two names of one setting, expected only one", keys)
+		}
+		*field += value
+		return nil
+	}
+	return cmp.Or(setField(&r.Settings.ACL, k.ObjectACL, "acl and object_acl"),
+		setField(&r.Settings.EncryptionKey, k.KMSKeyID, "encryption_key and sse_kms_key_id"),
+		setField(&r.Settings.StorageClass, k.AccessTier, "storage_class and access_tier"))
 }
 
 // IsName reports whether a remote may have the name.
@@ -63,11 +87,12 @@ func (f File) ListRemotes() (remotes []Remote, _ error) {
 		if name == config.ClusterSection {
 			continue
 		}
-		remote := Remote{Name: name}
-		if err := file.DecodeSection(name, &remote, &remote.Credential, &remote.Settings); err != nil {
+		remote, keys := Remote{Name: name}, rcloneKeys{ForcePathStyle: true}
+		if err := file.DecodeSection(name, &remote, &remote.Credential, &remote.Settings, &keys); err != nil {
 			return nil, err
 		}
-		if err := cmp.Or(remote.expandSASURL(), remote.resolveFields(filepath.Dir(file.Path))); err != nil {
+		err := cmp.Or(keys.applyToRemote(&remote), remote.expandSASURL(), remote.resolveFields(filepath.Dir(file.Path)))
+		if err != nil {
 			return nil, fmt.Errorf("%s: [%s]: %w", file.Path, name, err)
 		}
 		remotes = append(remotes, remote)
@@ -111,7 +136,7 @@ func (r *Remote) expandSASURL() error {
 
 // resolveFields makes a file's path relative to directory, and validates and normalizes the other fields.
 func (r *Remote) resolveFields(directory string) (err error) {
-	r.URL = strings.TrimSuffix(r.URL, "/")
+	r.URL, _ = storeurl.Canonicalize(strings.TrimSuffix(r.URL, "/"))
 	typeName := cmp.Or(r.Scheme, storeurl.ParseScheme(r.URL))
 	r.Scheme = schemeByType[strings.ToLower(typeName)]
 	switch endpoint := r.Credential.Endpoint; {
@@ -131,12 +156,17 @@ func (r *Remote) resolveFields(directory string) (err error) {
 	if r.Region != "" && !strings.Contains(r.Region, ":") {
 		r.Region = provider.RegionPrefix + r.Region
 	}
-	path := r.Credential.ServiceAccountFile
-	if relativePath, isInHome := strings.CutPrefix(path, "~/"); isInHome {
-		r.Credential.ServiceAccountFile = filepath.Join(os.Getenv("HOME"), relativePath)
-	} else if path != "" && !filepath.IsAbs(path) {
-		r.Credential.ServiceAccountFile = filepath.Join(directory, path)
-	}
+	r.Credential.ServiceAccountFile = resolvePath(directory, r.Credential.ServiceAccountFile)
+	r.CACertificatePath = resolvePath(directory, r.CACertificatePath)
 	r.Settings, err = provider.ResolveSettings(r.Settings)
 	return cmp.Or(err, storeurl.RejectSecret(r.URL), storeurl.RejectSecret(r.Credential.Endpoint))
+}
+
+func resolvePath(directory, path string) string {
+	if relativePath, isInHome := strings.CutPrefix(path, "~/"); isInHome {
+		return filepath.Join(os.Getenv("HOME"), relativePath)
+	} else if path != "" && !filepath.IsAbs(path) {
+		return filepath.Join(directory, path)
+	}
+	return path
 }

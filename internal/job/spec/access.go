@@ -60,7 +60,8 @@ func CheckStores(ctx context.Context, spec *hopcopyv1.JobSpec, remotes remote.Fi
 // SuggestSourceOptions adds to the denial of a source the flags that public datasets need.
 func SuggestSourceOptions(source *hopcopyv1.Location, err error) error {
 	_, _, isBucket := backend.FindProvider(source.GetUrl())
-	if !isBucket || !errors.Is(err, store.ErrUnavailable) || errors.Is(err, store.ErrOutage) {
+	if !isBucket || !errors.Is(err, store.ErrUnavailable) || errors.Is(err, store.ErrOutage) ||
+		errors.Is(err, bucket.ErrConfiguration) {
 		return err
 	}
 	return fmt.Errorf("%w; a public bucket needs --anonymous, and a requester-pays bucket --requester-pays", err)

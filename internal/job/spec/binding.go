@@ -44,6 +44,20 @@ func validateLocation(location *hopcopyv1.Location) error {
 func BindLocation(
 	ctx context.Context, location *hopcopyv1.Location, remotes remote.File, hasSeparateMachines bool,
 ) error {
+	var namedEndpoint string
+	location.Url, namedEndpoint = storeurl.Canonicalize(location.GetUrl())
+	if err := bindService(ctx, location, remotes, hasSeparateMachines); err != nil || namedEndpoint == "" {
+		return err
+	}
+	if location.Endpoint = cmp.Or(location.Endpoint, namedEndpoint); location.Endpoint != namedEndpoint {
+		return fmt.Errorf("the URL of %q names the service %s, but its remote or the environment selects %s; "+
+			"use a remote with that endpoint", location.GetUrl(), namedEndpoint, location.Endpoint)
+	}
+	return nil
+}
+
+func bindService(ctx context.Context, location *hopcopyv1.Location, remotes remote.File, hasSeparateMachines bool,
+) error {
 	if err := remotes.ResolveLocation(ctx, location); err != nil || location.GetRemote() != "" {
 		return err
 	}

@@ -49,7 +49,8 @@ func splitLocation(text string) (region, url string, err error) {
 
 // isBucketWithoutRegion allows an "=" only in the prefix, because a region also has a colon.
 func isBucketWithoutRegion(text string) bool {
-	_, _, isURL := backend.FindProvider(text)
+	canonical, _ := storeurl.Canonicalize(text)
+	_, _, isURL := backend.FindProvider(canonical)
 	beforeSign, _, hasSign := strings.Cut(text, "=")
 	return isURL || isRemoteReference(text) && (!hasSign || strings.Contains(beforeSign, "/"))
 }

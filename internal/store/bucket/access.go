@@ -43,6 +43,9 @@ func (p permissionNames) describeDenial(operation Operation, err error) error {
 	if err == nil || errors.Is(err, store.ErrNotFound) && operation == OperationDelete {
 		return nil
 	}
+	if errors.Is(err, ErrConfiguration) {
+		return err
+	}
 	if !errors.Is(err, ErrDenied) && !errors.Is(err, ErrExpired) && !errors.Is(err, ErrUnsupported) {
 		return fmt.Errorf("%w: %s: %w", ErrInconclusive, operation, err)
 	}
@@ -67,6 +70,8 @@ type accessChecker struct {
 	permissions permissionNames
 	reader      *objectReader
 	metadata    *metadataFiles
+	// listPolicyRequirements is that of the Provider.
+	listPolicyRequirements func(store.Settings) []PolicyRequirement
 }
 
 // CheckReadAccess names the permission that a source lacks, and returns its fees. A grant is refused only if it
@@ -121,7 +126,7 @@ func (c *accessChecker) CheckWriteAccess(ctx context.Context, deletesObjects boo
 	if _, err := c.root.client.PutObject(ctx, target, nil); store.IsObjectError(err) {
 		return store.RequestFees{}, fmt.Errorf("the bucket rejects a write with the configured options: %w", err)
 	} else if err != nil {
-		return store.RequestFees{}, c.permissions.describeDenial(OperationWrite, err)
+		return store.RequestFees{}, c.describeWriteDenial(ctx, name, target, err)
 	}
 	var written store.Object
 	var conditionErr error
@@ -153,6 +158,21 @@ func (c *accessChecker) CheckWriteAccess(ctx context.Context, deletesObjects boo
 		err = conditionErr
 	}
 	return c.addKeyFee(written.Class.GetRequestFees()), err
+}
+
+// describeWriteDenial repeats the write of the probe called name with each setting that a bucket policy may require,
+// because a denial does not name the condition.
+func (c *accessChecker) describeWriteDenial(ctx context.Context, name string, target Target, denial error) error {
+	if c.listPolicyRequirements != nil && errors.Is(denial, ErrDenied) {
+		for _, requirement := range c.listPolicyRequirements(c.root.requester.settings) {
+			target.Settings = &requirement.Settings
+			if _, err := c.root.client.PutObject(ctx, target, nil); err == nil {
+				return errors.Join(fmt.Errorf("%w: the bucket's policy denies a write, unless its remote has %s",
+					ErrConfiguration, requirement.Description), c.metadata.deleteFile(context.WithoutCancel(ctx), name))
+			}
+		}
+	}
+	return c.permissions.describeDenial(OperationWrite, denial)
 }
 
 // checkNamespace ignores the error of its request, which the credentials need not allow.

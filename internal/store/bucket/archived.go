@@ -27,6 +27,18 @@ type AttributeReader interface {
 	ReadAttributes(ctx context.Context, object store.Object) (store.Attributes, error)
 }
 
+// ReadContentChecksum implements store.ContentChecksumReporter. A Client that implements it too takes the object's name.
+func (r *objectReader) ReadContentChecksum(ctx context.Context, object store.Object) (store.ContentChecksum, error) {
+	reporter, isSupported := r.root.client.(store.ContentChecksumReporter)
+	if !isSupported {
+		return store.ContentChecksum{}, nil
+	}
+	key := object.Key
+	object.Key = r.root.prefix + key
+	found, err := reporter.ReadContentChecksum(ctx, object)
+	return found, r.attributeDenial(ctx, key, err)
+}
+
 // mirrorContent returns the attributes of a metadata file with content.
 func (m *metadataFiles) mirrorContent(content []byte) store.Attributes {
 	_, canArchive := m.root.client.(AttributeReader)

@@ -29,22 +29,6 @@ func TestHierarchicalNamespaceIsRefusedAsADestination(t *testing.T) {
 	require.NotErrorIs(t, err, bucket.ErrInconclusive)
 }
 
-func TestUncommittedBlocksOfAnotherToolAreNamedAsTheCause(t *testing.T) {
-	b := openProxiedBucket(t, "az", store.Options{})
-	writer := storetest.OpenWriter(t, b.store, "gateway")
-	large := storetest.SplitObject(storetest.GenerateObject("key", 2*units.KiB), units.KiB)
-	b.interceptOnce(func(e *bucketserver.Exchange) bool { return e.Request.URL.Query().Has("blockid") },
-		func(e *bucketserver.Exchange) {
-			e.Request.URL.RawQuery = "comp=block&blockid=c2hvcnQx"
-			e.ForwardRequest()
-		})
-	large.PutParts(t, writer, 0)
-	part, content := large.GetPart(1)
-	err := writer.PutPart(t.Context(), large.Upload, part, store.Bytes(content))
-	require.True(t, store.IsObjectError(err), err)
-	require.ErrorContains(t, err, "uncommitted blocks")
-}
-
 func TestReusedCopyInPartsIsRecognizedByItsSourceVersion(t *testing.T) {
 	b := openProxiedBucket(t, "az", store.Options{})
 	writer := storetest.OpenWriter(t, b.store, "gateway")

@@ -140,6 +140,8 @@ type Target struct {
 	Precondition store.Version
 	// Checksum is nil, or the result of NewHash for the content of PutObject.
 	Checksum []byte
+	// Settings, if set, replaces those of the store.
+	Settings *store.Settings
 }
 
 // FormatConditions returns the If-Match and If-None-Match headers, each "" if it does not apply.
@@ -168,6 +170,8 @@ type Upload struct {
 	StagingPrefix string
 	// MustAbort makes AbortUpload discard the parts even together with those of another upload of the name.
 	MustAbort bool
+	// MD5 is as in store.Upload.
+	MD5 []byte
 }
 
 // StagedPart is a part that the provider holds.

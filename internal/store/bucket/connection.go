@@ -1,8 +1,11 @@
 package bucket
 
 import (
+	"context"
+	"crypto/tls"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"time"
@@ -19,10 +22,14 @@ const (
 )
 
 // newHTTPClient returns a client for requests whose context has an attempt. It calls admit before it sends each.
-func newHTTPClient(admit func(*http.Request, *attempt) error, clock *serverClock) *http.Client {
+// The caller may set trust.RootCAs before the first.
+func newHTTPClient(admit func(*http.Request, *attempt) error, clock *serverClock, trust *tls.Config) *http.Client {
 	// With its own DialContext the transport uses HTTP/1.1, so concurrent requests have separate TCP connections.
 	transport := &http.Transport{
-		DialContext: dialServer, DialTLSContext: dialTLSServer, TLSHandshakeTimeout: connectTimeout,
+		DialContext: dialServer, TLSClientConfig: trust, TLSHandshakeTimeout: connectTimeout,
+		DialTLSContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			return dialTLSServer(ctx, network, address, trust.RootCAs)
+		},
 		MaxIdleConnsPerHost: store.MaxRequestConcurrency, IdleConnTimeout: idleTimeout,
 		DisableCompression: true, WriteBufferSize: writeBufferBytes,
 	}

@@ -126,7 +126,12 @@ func (p Provider) NewIssuer(load store.CredentialLoader, binding store.Binding) 
 
 // RemoveSecrets returns the anonymous credential for the same service.
 func RemoveSecrets(credential store.Credential) store.Credential {
-	return store.Credential{Endpoint: credential.Endpoint, Account: credential.Account, Region: credential.Region}
+	return store.Credential{
+		Endpoint:  credential.Endpoint,
+		Account:   credential.Account,
+		Region:    credential.Region,
+		Transport: credential.Transport,
+	}
 }
 
 // A credentialCache holds the issued credential of one store.

@@ -3,6 +3,7 @@ package bucket
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -22,7 +23,7 @@ func dialServer(ctx context.Context, network, address string) (net.Conn, error) 
 }
 
 // dialTLSServer is not used for a server behind a proxy, for which package http adds TLS itself.
-func dialTLSServer(ctx context.Context, network, address string) (net.Conn, error) {
+func dialTLSServer(ctx context.Context, network, address string, rootCAs *x509.CertPool) (net.Conn, error) {
 	host, _, err := net.SplitHostPort(address)
 	if err != nil {
 		return nil, err
@@ -34,7 +35,7 @@ func dialTLSServer(ctx context.Context, network, address string) (net.Conn, erro
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	secured, err := socketio.NewTLSClient(ctx, conn.(*net.TCPConn),
-		&tls.Config{ServerName: host, DynamicRecordSizingDisabled: true})
+		&tls.Config{ServerName: host, RootCAs: rootCAs, DynamicRecordSizingDisabled: true})
 	if err != nil {
 		_ = conn.Close() // A handshake that has timed out has closed it.
 		if errors.Is(err, context.DeadlineExceeded) {

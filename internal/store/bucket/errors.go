@@ -16,9 +16,16 @@ var (
 	ErrThrottled = errors.New("the bucket limits the request rate")
 	// ErrDenied means that the credentials are invalid or lack a permission.
 	ErrDenied = fmt.Errorf("%w: access denied", store.ErrUnavailable)
+	// ErrConfiguration means that the bucket's configuration and the job's options exclude a request for every key.
+	ErrConfiguration = fmt.Errorf("%w as configured", store.ErrUnavailable)
+	// ErrRetained is the cause of an *store.ObjectError whose object may be neither replaced nor deleted.
+	ErrRetained = errors.New("a retention policy or a hold protects the object")
 	// ErrUnsupported means that the server does not implement the request.
 	ErrUnsupported = fmt.Errorf("%w: not implemented", store.ErrUnavailable)
 )
+
+// statusClientClosedRequest is a server's or a proxy's answer to a request that it has stopped reading.
+const statusClientClosedRequest = 499
 
 // ClassifyStatus returns the sentinel error for the HTTP status of a failed request, or nil if that is transient.
 func ClassifyStatus(status int) error {
@@ -37,7 +44,7 @@ func ClassifyStatus(status int) error {
 		return ErrUnsupported
 	case status == http.StatusInsufficientStorage, status/100 == 3:
 		return store.ErrUnavailable
-	case status/100 == 4 && status != http.StatusRequestTimeout:
+	case status/100 == 4 && status != http.StatusRequestTimeout && status != statusClientClosedRequest:
 		return ErrRejected
 	default:
 		return nil
@@ -55,7 +62,7 @@ func convertError(name string, class, err error) error {
 	switch {
 	case class == nil:
 		return fmt.Errorf("%q: %w", name, err)
-	case errors.Is(class, ErrArchived):
+	case errors.Is(class, ErrArchived), errors.Is(class, ErrRetained):
 		return &store.ObjectError{Key: name, Err: fmt.Errorf("%w: %w", class, err)}
 	case errors.Is(class, ErrRejected):
 		return &store.ObjectError{Key: name, Err: err}

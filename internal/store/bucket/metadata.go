@@ -108,6 +108,16 @@ func (m *metadataFiles) putMetadata(
 	if _, err = m.root.client.PutObject(ctx, target, content); errors.Is(err, ErrArchived) {
 		return m.replaceArchived(ctx, target, content)
 	}
+	return convertRetention(err)
+}
+
+// convertRetention makes the retention of a metadata file an error of the store, because no job can end without
+// changing those files.
+func convertRetention(err error) error {
+	if retained, isObjectError := errors.AsType[*store.ObjectError](err); isObjectError && errors.Is(err, ErrRetained) {
+		return fmt.Errorf("%w: a job must replace and delete its files below %s/: %q: %w",
+			ErrConfiguration, store.MetadataDirectory, retained.Key, retained.Err)
+	}
 	return err
 }
 
@@ -154,7 +164,7 @@ func (m *metadataFiles) DeleteMetadata(ctx context.Context, name string) error {
 }
 
 func (m *metadataFiles) deleteFile(ctx context.Context, name string) error {
-	return ignoreNotFound(m.root.client.DeleteObject(ctx, m.root.getMetadataPrefix()+name, ""))
+	return convertRetention(ignoreNotFound(m.root.client.DeleteObject(ctx, m.root.getMetadataPrefix()+name, "")))
 }
 
 func (m *metadataFiles) deleteDirectory(ctx context.Context, directory string) error {

@@ -9,9 +9,9 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 
+	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
@@ -28,7 +28,9 @@ const (
 type tagClassifier struct {
 	// opaqueCount counts the objects that contradict their ETag. It is negative once one has matched.
 	opaqueCount atomic.Int64
-	sampleMutex sync.Mutex
+	sampleMutex concurrent.IOMutex
+	// isSampled, which sampleMutex guards, means that confirmMD5Tags has read its sample.
+	isSampled bool
 }
 
 func (c *tagClassifier) skipsComparison() bool { return c.opaqueCount.Load() >= maxOpaqueTagCount }
@@ -55,6 +57,19 @@ func (c *tagClassifier) excuseMismatch(ctx context.Context, r *root, name string
 	}
 	c.opaqueCount.Add(1)
 	return nil
+}
+
+// confirmMD5Tags reports whether an object has matched its ETag.
+func (c *tagClassifier) confirmMD5Tags(ctx context.Context, r *root) (bool, error) {
+	c.sampleMutex.Lock()
+	defer c.sampleMutex.Unlock()
+	if c.opaqueCount.Load() == 0 && !c.isSampled {
+		if err := c.readSample(ctx, r, ""); err != nil && !IsRefusal(err) {
+			return false, err
+		}
+		c.isSampled = true
+	}
+	return c.opaqueCount.Load() < 0, nil
 }
 
 // readSample compares the smallest objects of the first page, and of the page after name, with their ETags.

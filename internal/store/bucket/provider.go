@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -33,6 +34,9 @@ type Provider struct {
 	DescribeLeastGrant func(bucketName, prefix string, settings store.Settings, isWritten, isCompatible bool) string
 	// ValidateSettings rejects the settings that the provider lacks. It may be nil.
 	ValidateSettings func(store.Settings) error
+	// ListPolicyRequirements returns the additions to settings that a bucket policy may require, smallest first.
+	// It may be nil.
+	ListPolicyRequirements func(store.Settings) []PolicyRequirement
 	// Configure sets the endpoint and account of configured, or reads the environment if that is nil.
 	Configure func(ctx context.Context, bucketName string, configured *store.Credential) (store.Credential, error)
 	// ExportCredential and IssueCredential convert between the forms of a store.Credential. IssueCredential uses no
@@ -41,6 +45,23 @@ type Provider struct {
 	NewClient                         func(
 		ctx context.Context, bucketName string, initial store.Credential, _ *Requester,
 	) (Client, error)
+}
+
+// A PolicyRequirement is a store's settings with an addition, which Description states as the lines of a remote.
+type PolicyRequirement struct {
+	Settings    store.Settings
+	Description string
+}
+
+// ValidateChoice rejects a value of the setting key that is neither empty nor one of choices.
+func ValidateChoice(key, value string, choices ...string) error {
+	switch {
+	case value == "" || slices.Contains(choices, value):
+		return nil
+	case len(choices) == 0:
+		return fmt.Errorf("%s is set, but this type of bucket has no such setting", key)
+	}
+	return fmt.Errorf("%s is %q, expected one of %s", key, value, strings.Join(choices, ", "))
 }
 
 // ResolveSettings validates settings, and returns them with the provider's spelling of the storage class.
@@ -66,7 +87,7 @@ func (p Provider) ResolveSettings(settings store.Settings) (store.Settings, erro
 
 // GetSettings returns the settings that apply to a write of target.
 func (r *Requester) GetSettings(target Target) store.Settings {
-	settings := r.settings
+	settings := *cmp.Or(target.Settings, &r.settings)
 	if !target.IsData {
 		settings.StorageClass = ""
 		settings.Tags = nil

@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"context"
+	"crypto/md5"
 	"errors"
 	"fmt"
 	"io"
@@ -86,6 +87,31 @@ func (r *objectReader) ReadProviderCRC(ctx context.Context, object store.Object)
 	named.Key = r.root.prefix + object.Key
 	crc, err := r.root.client.ReadCRC(ctx, named)
 	return crc, r.attributeDenial(ctx, object.Key, err)
+}
+
+// MD5Reader is implemented by a Client whose objects may have an MD5.
+type MD5Reader interface {
+	ReadMD5(ctx context.Context, object store.Object) (ProviderChecksum, error)
+}
+
+// ReadMD5 implements store.MD5Reporter. It returns the ETag of a compatible server only if another object matches its own.
+func (r *objectReader) ReadMD5(ctx context.Context, object store.Object) ([]byte, error) {
+	reader, isSupported := r.root.client.(MD5Reader)
+	if !isSupported {
+		return nil, nil
+	}
+	key := object.Key
+	object.Key = r.root.prefix + key
+	found, err := reader.ReadMD5(ctx, object)
+	if err != nil || len(found.Sum) != md5.Size {
+		return nil, r.attributeDenial(ctx, key, err)
+	}
+	if found.IsPresumed {
+		if hasMD5Tags, err := r.tags.confirmMD5Tags(ctx, r.root); !hasMD5Tags {
+			return nil, err
+		}
+	}
+	return found.Sum, nil
 }
 
 // ReadBlocks implements store.BlockReader.

@@ -62,6 +62,15 @@ func (w *writer) recordReplacements(ctx context.Context, replacements []replacem
 // A versionChanger has the contract of Client.ChangeVersion.
 type versionChanger func(context.Context, store.Object) (store.Version, error)
 
+type recordNameKey struct{}
+
+// GetRecordName returns, within Client.ChangeVersion, the name of the file that has recorded the object. That file has
+// what the settings of the object's writer give to a new object.
+func GetRecordName(ctx context.Context) string {
+	name, _ := ctx.Value(recordNameKey{}).(string)
+	return name
+}
+
 // revokeReplacements makes every request that is recorded below directory fail. The writers must be fenced.
 func (r *writerRegistry) revokeReplacements(ctx context.Context, directory string, change versionChanger) error {
 	return r.metadata.streamMetadataNames(directory)(ctx, func(name string) error {
@@ -93,7 +102,7 @@ func (r *writerRegistry) revokeNamedRecord(ctx context.Context, name string, cha
 	err = VisitConcurrently(ctx, record.Replacements, func(ctx context.Context, recorded replacement) error {
 		object, err := r.root.client.StatObject(ctx, r.root.prefix+recorded.Key)
 		if err == nil && object.Version == recorded.Version {
-			_, err = change(ctx, object)
+			_, err = change(context.WithValue(ctx, recordNameKey{}, r.root.getMetadataPrefix()+name), object)
 		}
 		if !store.IsObjectError(err) && !errors.Is(err, store.ErrChanged) {
 			return ignoreNotFound(err)

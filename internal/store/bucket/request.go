@@ -3,6 +3,7 @@ package bucket
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/http"
@@ -62,6 +63,7 @@ type Requester struct {
 	fees                                   store.RequestFees
 	defaultClass                           defaultClassFees
 	clock                                  serverClock
+	trust                                  tls.Config
 	isKeyBilled, hasSucceeded              atomic.Bool
 	// checksPreconditions is true unless the server is known to apply the precondition of a write.
 	checksPreconditions atomic.Bool
@@ -142,7 +144,7 @@ func newRequester(options store.Options) *Requester {
 	r.readHedges.stalls, r.listingHedges.stalls, r.writeHedges.stalls = &r.stalls, &r.stalls, &r.stalls
 	r.isKeyBilled.Store(options.Fees.Key > 0)
 	r.validator.isSource = options.IsSource
-	r.HTTPClient = newHTTPClient(r.admitRequest, &r.clock)
+	r.HTTPClient = newHTTPClient(r.admitRequest, &r.clock, &r.trust)
 	return r
 }
 
@@ -289,6 +291,9 @@ func (r *Requester) describeFailure(current *attempt, err error) error {
 	class := r.ClassifyError(err)
 	if class == nil && current.status == http.StatusInternalServerError {
 		class = errInternal
+	}
+	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted && !r.hasSucceeded.Load() {
+		class = errUntrusted
 	}
 	return convertError(name, class, err)
 }

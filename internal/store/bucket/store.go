@@ -27,7 +27,7 @@ var ErrWrongRegion = errors.New("its traffic would be billed outside the plan")
 // to report its region.
 var ErrUnknownRegion = errors.New("the region cannot be checked")
 
-var bucketNamePattern = regexp.MustCompile(`^[A-Za-z0-9$][A-Za-z0-9._@-]*$`)
+var bucketNamePattern = regexp.MustCompile(`^[A-Za-z0-9$][A-Za-z0-9._@:-]*$`)
 
 // Store implements store.Store on the part of a bucket below one prefix.
 type Store struct {
@@ -90,6 +90,9 @@ func Open(ctx context.Context, path string, provider Provider, options store.Opt
 	if err != nil {
 		return nil, err
 	}
+	if requester.trust.RootCAs, err = BuildRootCAs(initial.Transport.CABundle); err != nil {
+		return nil, err
+	}
 	client, err := provider.NewClient(ctx, bucketName, *initial, requester)
 	if err != nil {
 		return nil, err
@@ -130,6 +133,7 @@ func newPrefixStore(
 		r.orderProbe = &orderProbe{Client: client, children: children}
 	}
 	s := newStore(r, provider.Permissions)
+	s.listPolicyRequirements = provider.ListPolicyRequirements
 	s.bucketName = bucketName
 	s.mayBeArchived = options.IsDestination
 	s.faults.timeout = options.OutageTimeout

@@ -93,6 +93,7 @@ func (w *writer) completeParts(ctx context.Context, upload store.Upload) (store.
 		digests[index] = part.Digest
 	}
 	digest := checksum.CombineParts(digests)
+	shared.MD5 = upload.MD5
 	if shared.Attributes[provenanceAttribute] != "" && w.KeepsProvenance(upload.Source, true) {
 		shared.Attributes[provenanceAttribute] += w.root.formatJobSuffix(w.jobID, upload.Source.Key, digest,
 			w.root.hashAttributes(upload.Source, shared.Attributes))

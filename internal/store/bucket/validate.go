@@ -36,6 +36,7 @@ type Description struct {
 	Revision int64
 	ModTime  time.Time
 	Class    store.StorageClass
+	Archive  store.Archive
 	// IsDirectory marks a directory whose name may lack the final "/".
 	IsDirectory bool
 }
@@ -88,6 +89,9 @@ func (v *validator) buildObject(described Description) (store.Object, error) {
 	object := store.Object{
 		Key: described.Name, Size: described.Size, Version: store.Version(version),
 		ModTime: described.ModTime, Class: described.Class,
+	}
+	if v.isSource {
+		object.Archive = described.Archive
 	}
 	if described.IsDirectory && described.Size == 0 && v.isSource {
 		object.Kind = store.KindDirectory

@@ -11,6 +11,9 @@ var secretPattern = regexp.MustCompile(`(?i)^[^/]*//[^/]*:.*@|\?[\w.-]+=|[?&;/](
 // mistypedSecretPattern matches a signature in the query of a URL that lacks a slash, or of a remote's path.
 var mistypedSecretPattern = regexp.MustCompile(`(?i)^[\w+.-]+:[^=]*\?(.*&)?(sig|[\w-]*signature)=`)
 
+// arnPattern matches an ARN in place of a bucket. Its colons precede no password.
+var arnPattern = regexp.MustCompile(`^s3://arn:aws[\w:.-]*`)
+
 // RejectSecret returns an error, which does not repeat location, if that is a URL that may contain a credential.
 func RejectSecret(location string) error {
 	scheme := ParseScheme(location)
@@ -18,6 +21,7 @@ func RejectSecret(location string) error {
 	if scheme == "" {
 		pattern, description = mistypedSecretPattern, "location"
 	}
+	location = arnPattern.ReplaceAllString(location, "s3://arn")
 	if scheme == SchemeFile || scheme == SchemeSynthetic || !pattern.MatchString(location) {
 		return nil
 	}

@@ -55,7 +55,8 @@ func validateSettings(settings store.Settings) error {
 	if settings.RequesterPays || settings.BillingProject != "" {
 		return errors.New("requester pays is set, but Azure has no such mode")
 	}
-	return nil
+	return cmp.Or(bucket.ValidateChoice("acl", settings.ACL),
+		bucket.ValidateChoice("server_side_encryption", settings.ServerSideEncryption))
 }
 
 func newClient(_ context.Context, bucketName string, initial store.Credential, requester *bucket.Requester,

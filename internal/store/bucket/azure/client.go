@@ -4,21 +4,19 @@ package azure
 import (
 	"context"
 	"crypto/md5"
-	"errors"
 	"hash"
 	"net/http"
-	"strings"
 	"sync"
 
 	"github.com/Azure/azure-sdk-for-go/sdk/azcore"
 	"github.com/Azure/azure-sdk-for-go/sdk/azcore/policy"
 	"github.com/Azure/azure-sdk-for-go/sdk/azcore/streaming"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/blob"
-	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/bloberror"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/blockblob"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/container"
 
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
+	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/bucket"
@@ -37,34 +35,7 @@ type client struct {
 	scope     blob.CPKScopeInfo
 	// startFromSupport maps each prefix whose listing had several pages to the result of probeStartFrom.
 	startFromSupport sync.Map
-}
-
-func classifyError(err error) error {
-	responseErr, hasResponse := errors.AsType[*azcore.ResponseError](err)
-	// Azurite reports a checksum mismatch as an invalid operation.
-	if !hasResponse || bloberror.HasCode(err, bloberror.InvalidOperation) && strings.Contains(err.Error(), "contentMD5") {
-		return nil
-	}
-	switch bloberror.Code(responseErr.ErrorCode) {
-	case bloberror.MD5Mismatch, bloberror.CRC64Mismatch, bloberror.InternalError:
-		return nil
-	case bloberror.ServerBusy, bloberror.OperationTimedOut:
-		return bucket.ErrThrottled
-	case bloberror.BlobAlreadyExists:
-		return store.ErrChanged
-	case bloberror.InvalidBlockList:
-		return store.ErrIncomplete
-	case bloberror.BlobArchived, bloberror.BlobBeingRehydrated:
-		return bucket.ErrArchived
-	case bloberror.AuthenticationFailed:
-		return bucket.ErrRevoked
-	case bloberror.LeaseIDMissing:
-		return bucket.ErrRejected
-	case bloberror.ContainerNotFound, bloberror.ContainerBeingDeleted, bloberror.ContainerDisabled:
-		return store.ErrUnavailable
-	default:
-		return bucket.ClassifyStatus(responseErr.StatusCode)
-	}
+	discardMutex     concurrent.IOMutex
 }
 
 func encodeConditions(precondition store.Version) *blob.AccessConditions {
@@ -78,7 +49,7 @@ func (c *client) StatObject(ctx context.Context, name string) (store.Object, err
 	return c.requester.SendStat(ctx, name, func(ctx context.Context) (bucket.Description, error) {
 		response, err := c.api.NewBlobClient(name).GetProperties(ctx, nil)
 		described := bucket.DescribeObject(name, response.ContentLength, response.ETag, response.LastModified)
-		described.Class = storageClasses[blob.AccessTier(bucket.Dereference(response.AccessTier))]
+		setTier(&described, blob.AccessTier(bucket.Dereference(response.AccessTier)))
 		if bucket.Dereference(response.AccessTierInferred) {
 			c.requester.SetDefaultClass(described.Class)
 		}
@@ -87,14 +58,25 @@ func (c *client) StatObject(ctx context.Context, name string) (store.Object, err
 	})
 }
 
+// readProperties returns those of object.Version, or of any version if that is empty.
+func (c *client) readProperties(ctx context.Context, object store.Object) (blob.GetPropertiesResponse, error) {
+	options := &blob.GetPropertiesOptions{AccessConditions: encodeConditions(object.Version)}
+	return bucket.SendRequest(ctx, c.requester, bucket.DescribeRead(object.Key, 0),
+		func(ctx context.Context) (blob.GetPropertiesResponse, error) {
+			return c.api.NewBlobClient(object.Key).GetProperties(ctx, options)
+		})
+}
+
 // ReadProvenance implements bucket.ProvenanceReader.
 func (c *client) ReadProvenance(ctx context.Context, object store.Object) (string, error) {
-	options := &blob.GetPropertiesOptions{AccessConditions: encodeConditions(object.Version)}
-	request := bucket.DescribeRead(object.Key, 0)
-	return bucket.SendRequest(ctx, c.requester, request, func(ctx context.Context) (string, error) {
-		response, err := c.api.NewBlobClient(object.Key).GetProperties(ctx, options)
-		return findMetadata(response.Metadata, bucket.ProvenanceName), err
-	})
+	properties, err := c.readProperties(ctx, object)
+	return findMetadata(properties.Metadata, bucket.ProvenanceName), err
+}
+
+// ReadMD5 implements bucket.MD5Reader.
+func (c *client) ReadMD5(ctx context.Context, object store.Object) (bucket.ProviderChecksum, error) {
+	properties, err := c.readProperties(ctx, object)
+	return bucket.ProviderChecksum{NewHash: md5.New, Sum: properties.ContentMD5}, err
 }
 
 // ReadAttributes implements bucket.AttributeReader.
@@ -168,10 +150,7 @@ func (c *client) PutObject(ctx context.Context, target bucket.Target, content []
 func (c *client) ChangeVersion(ctx context.Context, object store.Object) (store.Version, error) {
 	api := c.api.NewBlobClient(object.Key)
 	conditions := encodeConditions(object.Version)
-	properties, err := bucket.SendRequest(ctx, c.requester, bucket.DescribeRead(object.Key, 0),
-		func(ctx context.Context) (blob.GetPropertiesResponse, error) {
-			return api.GetProperties(ctx, &blob.GetPropertiesOptions{AccessConditions: conditions})
-		})
+	properties, err := c.readProperties(ctx, object)
 	if err != nil {
 		return "", err
 	}

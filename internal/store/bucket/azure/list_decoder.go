@@ -18,6 +18,12 @@ var storageClasses = map[container.AccessTier]store.StorageClass{
 	"Cool": store.ClassInfrequent, "Cold": store.ClassCold, "Archive": store.ClassOffline,
 }
 
+func setTier(described *bucket.Description, tier container.AccessTier) {
+	if described.Class = storageClasses[tier]; described.Class == store.ClassOffline {
+		described.Archive = store.ArchiveAzure
+	}
+}
+
 // A blobPage collects the blobs of one response.
 type blobPage struct {
 	objects []bucket.Description
@@ -49,7 +55,7 @@ func (p *blobPage) addItems(items []*container.BlobItem) {
 		properties := bucket.Dereference(item.Properties)
 		name := bucket.Dereference(item.Name)
 		described := bucket.DescribeObject(name, properties.ContentLength, properties.ETag, properties.LastModified)
-		described.Class = storageClasses[bucket.Dereference(properties.AccessTier)]
+		setTier(&described, bucket.Dereference(properties.AccessTier))
 		described.IsDirectory = isDirectoryMarker(item.Metadata)
 		p.addBlob(listedBlob{described, bucket.Dereference(properties.AccessTierInferred), properties.ResourceType != nil})
 	}
@@ -97,7 +103,7 @@ func (p *blobPage) parseProperty(blob *listedBlob, property plainxml.Element) bo
 		blob.ModTime, err = p.parseTime(text)
 		blob.Revision = bucket.ConvertModTime(&blob.ModTime)
 	case "AccessTier":
-		blob.Class = storageClasses[container.AccessTier(text)]
+		setTier(&blob.Description, container.AccessTier(text))
 	case "AccessTierInferred":
 		blob.isTierInferred, err = strconv.ParseBool(string(text))
 	case "ResourceType":

@@ -3,6 +3,7 @@ package azure
 import (
 	"bytes"
 	"context"
+	"crypto/md5"
 	"crypto/rand"
 	"encoding/base64"
 	"encoding/binary"
@@ -11,11 +12,9 @@ import (
 	"hash"
 	"hash/crc64"
 	"slices"
-	"time"
 
 	"github.com/Azure/azure-sdk-for-go/sdk/azcore/streaming"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/blob"
-	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/bloberror"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/blockblob"
 
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
@@ -43,12 +42,7 @@ func (c *client) AbortUpload(ctx context.Context, upload bucket.Upload) error {
 	if _, err := c.StatObject(ctx, upload.Name); !errors.Is(err, store.ErrNotFound) {
 		return err
 	}
-	// The condition is false for a blob that is committed meanwhile. Delete Blob ignores "If-None-Match: *".
-	conditions := &blob.ModifiedAccessConditions{
-		IfUnmodifiedSince: new(time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)),
-	}
-	err = c.deleteBlob(ctx, upload.Name,
-		&blob.DeleteOptions{AccessConditions: &blob.AccessConditions{ModifiedAccessConditions: conditions}})
+	err = c.deleteUncommittedBlob(ctx, upload.Name)
 	if store.IsObjectError(err) || errors.Is(err, store.ErrChanged) {
 		return nil
 	}
@@ -97,7 +91,7 @@ func (c *client) stageBlock(
 		options.TransactionalValidation = blob.TransferValidationTypeCRC64(binary.BigEndian.Uint64(content.Checksum))
 	}
 	options.CPKScopeInfo = &c.scope
-	err := c.requester.RunRequest(ctx, content.DescribeWrite(upload.Name), func(ctx context.Context) error {
+	stage := func(ctx context.Context) error {
 		body := streaming.NopCloser(content.NewReader())
 		response, err := c.api.NewBlockBlobClient(upload.Name).StageBlock(ctx, chooseBlockID(), body, options)
 		if err != nil || !c.isAzure && response.ContentMD5 == nil {
@@ -109,10 +103,21 @@ func (c *client) stageBlock(
 			slices.Reverse(returnedChecksum) // The header is little-endian.
 		}
 		return bucket.WriteResponse{Checksum: returnedChecksum, ExpectedChecksum: content.Checksum}.ValidateChecksum()
-	})
-	if rejection, isRejected := errors.AsType[*store.ObjectError](err); isRejected &&
-		bloberror.HasCode(err, bloberror.InvalidBlobOrBlock) {
-		rejection.Err = fmt.Errorf("the blob has uncommitted blocks of another tool; "+
+	}
+	err := c.requester.RunRequest(ctx, content.DescribeWrite(upload.Name), stage)
+	if !isBlockConflict(err) {
+		return err
+	}
+	// One request at a time reads the blocks, so that none discards those that another has staged since.
+	c.discardMutex.Lock()
+	discardErr := c.discardOtherBlocks(ctx, upload)
+	c.discardMutex.Unlock()
+	if discardErr != nil && !bucket.IsRefusal(discardErr) {
+		return discardErr
+	}
+	err = c.requester.RunRequest(ctx, content.DescribeWrite(upload.Name), stage)
+	if rejection, isRejected := errors.AsType[*store.ObjectError](err); isRejected && isBlockConflict(err) {
+		rejection.Err = fmt.Errorf("the blob has uncommitted blocks of another upload, which could not be discarded; "+
 			"delete it, or wait until they expire after a week: %w", rejection.Err)
 	}
 	return err
@@ -152,6 +157,9 @@ func (c *client) CompleteUpload(
 	}
 	settings := c.requester.GetSettings(upload.Target)
 	headers := encodeHeaders(upload.Target)
+	if len(upload.MD5) == md5.Size {
+		headers.BlobContentMD5 = upload.MD5
+	}
 	if len(parts) == 1 && parts[0].Checksum != "" {
 		headers.BlobContentMD5 = bucket.DecodeChecksum(parts[0].Checksum) // Put Blob stores it too.
 	}

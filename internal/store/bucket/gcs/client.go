@@ -4,6 +4,7 @@ package gcs
 import (
 	"cmp"
 	"context"
+	"crypto/md5"
 	"errors"
 	"fmt"
 	"hash"
@@ -37,32 +38,6 @@ type client struct {
 	// softDeleteRetention and hasUniformAccess, which means that objects have no ACL, are set by LocateBucket.
 	softDeleteRetention time.Duration
 	hasUniformAccess    bool
-}
-
-// isChecksumRejection uses the message, which alone distinguishes corrupt content from other invalid requests.
-func isChecksumRejection(err error) bool {
-	apiErr, hasResponse := errors.AsType[*googleapi.Error](err)
-	return hasResponse && apiErr.Code == http.StatusBadRequest &&
-		strings.Contains(strings.ToUpper(apiErr.Message), "CRC32C")
-}
-
-func classifyError(err error) error {
-	apiErr, hasResponse := errors.AsType[*googleapi.Error](err)
-	if !hasResponse || isChecksumRejection(err) {
-		return nil
-	}
-	for _, item := range apiErr.Errors {
-		switch item.Reason {
-		case "rateLimitExceeded", "userRateLimitExceeded":
-			return bucket.ErrThrottled
-		case "backendError", "internalError":
-			return nil
-		}
-	}
-	if strings.Contains(strings.ToLower(apiErr.Error()), "requester pays") {
-		return bucket.ErrDenied // Its status is 400.
-	}
-	return bucket.ClassifyStatus(apiErr.Code)
 }
 
 func (c *client) LocateBucket(ctx context.Context) (string, error) {
@@ -190,14 +165,32 @@ func (c *client) ReadCRC(ctx context.Context, object store.Object) (checksum.CRC
 	return checksum.CRC32C.DecodeSum(crc), nil
 }
 
-// ReadCacheControl implements bucket.CacheControlReader.
-func (c *client) ReadCacheControl(ctx context.Context, object store.Object) (string, error) {
-	call := c.api.Objects.Get(c.bucketName, object.Key).Fields("cacheControl")
+// readField returns a description of object.Version that has only field.
+func (c *client) readField(ctx context.Context, object store.Object, field googleapi.Field) (storage.Object, error) {
+	call := c.api.Objects.Get(c.bucketName, object.Key).Fields(field)
 	described, err := bucket.SendRequest(ctx, c.requester, bucket.DescribeRead(object.Key, 0),
 		func(ctx context.Context) (*storage.Object, error) {
 			return call.IfGenerationMatch(parseGeneration(object.Version)).Context(ctx).Do()
 		})
-	return bucket.Dereference(described).CacheControl, err
+	return bucket.Dereference(described), err
+}
+
+// ReadCacheControl implements bucket.CacheControlReader.
+func (c *client) ReadCacheControl(ctx context.Context, object store.Object) (string, error) {
+	described, err := c.readField(ctx, object, "cacheControl")
+	return described.CacheControl, err
+}
+
+// ReadProvenance implements bucket.ProvenanceReader.
+func (c *client) ReadProvenance(ctx context.Context, object store.Object) (string, error) {
+	described, err := c.readField(ctx, object, "metadata")
+	return described.Metadata[bucket.ProvenanceName], err
+}
+
+// ReadMD5 implements bucket.MD5Reader. A composite object has none.
+func (c *client) ReadMD5(ctx context.Context, object store.Object) (bucket.ProviderChecksum, error) {
+	described, err := c.readField(ctx, object, "md5Hash")
+	return bucket.ProviderChecksum{NewHash: md5.New, Sum: bucket.DecodeChecksum(described.Md5Hash)}, err
 }
 
 // GetObject uses the XML API, because a download through the JSON API needs a second request for the user metadata.

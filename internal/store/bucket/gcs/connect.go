@@ -42,7 +42,9 @@ func validateSettings(settings store.Settings) error {
 	case settings.RequesterPays && settings.BillingProject == "":
 		return errors.New("requester pays on Cloud Storage needs --requester-pays=PROJECT, or a remote's billing_project")
 	}
-	return nil
+	return cmp.Or(bucket.ValidateChoice("server_side_encryption", settings.ServerSideEncryption),
+		bucket.ValidateChoice("object_acl", settings.ACL, "bucketOwnerFullControl", "bucketOwnerRead", "private",
+			"projectPrivate", "authenticatedRead", "publicRead"))
 }
 
 func configureCredential(_ context.Context, _ string, configured *store.Credential) (store.Credential, error) {
@@ -143,6 +145,9 @@ func newClient(ctx context.Context, bucketName string, initial store.Credential,
 	c.httpClient.Transport = authorizingTransport{plainListingTransport{c.httpClient.Transport}, settings.BillingProject}
 	if settings.EncryptionKey != "" {
 		c.composeOptions = append(c.composeOptions, googleapi.QueryParameter("kmsKeyName", settings.EncryptionKey))
+	}
+	if settings.ACL != "" {
+		c.composeOptions = append(c.composeOptions, googleapi.QueryParameter("destinationPredefinedAcl", settings.ACL))
 	}
 	c.api, err = storage.NewService(ctx, option.WithHTTPClient(c.httpClient),
 		option.WithEndpoint(c.endpoint+"/storage/v1/"))

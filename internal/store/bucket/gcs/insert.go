@@ -56,8 +56,12 @@ func (c *client) sendInsert(
 	if precondition != "" {
 		query.Set("ifGenerationMatch", strconv.FormatInt(parseGeneration(precondition), 10))
 	}
-	if key := c.requester.GetSettings(bucket.Target{}).EncryptionKey; key != "" {
-		query.Set("kmsKeyName", key)
+	settings := c.requester.GetSettings(bucket.Target{})
+	if settings.EncryptionKey != "" {
+		query.Set("kmsKeyName", settings.EncryptionKey)
+	}
+	if settings.ACL != "" {
+		query.Set("predefinedAcl", settings.ACL)
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost,
 		googleapi.ResolveRelative(c.endpoint, "/upload/storage/v1/b/"+url.PathEscape(c.bucketName)+"/o")+"?"+query.Encode(),

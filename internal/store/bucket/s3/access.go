@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/url"
 	"slices"
 	"strings"
@@ -30,9 +31,12 @@ func (c *client) readProperties(ctx context.Context, object store.Object) (map[s
 	if err != nil {
 		return nil, err
 	}
-	properties, err := c.readGrants(ctx, object.Key)
+	properties, err := c.readACL(ctx, object.Key)
 	if err != nil {
 		return nil, err
+	}
+	if header.Get(encryptionHeader) == "" {
+		maps.Copy(properties, formatEncryption(c.requester.GetSettings(bucket.Target{})))
 	}
 	if properties["X-Amz-Tagging"], err = c.readTags(ctx, object.Key); err != nil {
 		return nil, err
@@ -95,6 +99,21 @@ func (c *client) readTags(ctx context.Context, name string) (string, error) {
 		return err
 	})
 	return encodeTags(tags), ignoreUnsupported(err)
+}
+
+// readACL returns the configured ACL if that gives a new object exactly the grants of name, because a bucket policy may
+// require the header. It otherwise returns those grants. A request cannot have both.
+func (c *client) readACL(ctx context.Context, name string) (map[string]string, error) {
+	grants, err := c.readGrants(ctx, name)
+	acl := c.requester.GetSettings(bucket.Target{}).ACL
+	if err != nil || acl == "" {
+		return grants, err
+	}
+	configuredGrants, err := c.readGrants(ctx, bucket.GetRecordName(ctx))
+	if err == nil && maps.Equal(grants, configuredGrants) {
+		return map[string]string{aclHeader: acl}, nil
+	}
+	return grants, err
 }
 
 // readGrants returns no headers for the default ACL, the only one that a bucket with disabled ACLs accepts.

@@ -13,14 +13,30 @@ import (
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
-	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
+	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/bucket"
 )
 
-// requestChecksum sets the header itself, because the SDK's parameter would also hash the body a second time.
-var requestChecksum = s3.WithAPIOptions(smithyhttp.SetHeaderValue("X-Amz-Checksum-Mode", "ENABLED"))
+// checksumModeHeader is set directly, because the SDK's parameter would also hash the body a second time.
+const checksumModeHeader = "X-Amz-Checksum-Mode"
+
+// getChecksumMode returns "" if a read may not ask for the object's checksum.
+func (c *client) getChecksumMode() string {
+	if c.transport.OmitsResponseChecksums {
+		return ""
+	}
+	return "ENABLED"
+}
+
+// selectCRC returns the optional CRC32C parameter of a request.
+func (c *client) selectCRC(encoded string) *string {
+	if c.transport.OmitsRequestChecksums {
+		return nil
+	}
+	return bucket.OmitEmpty(encoded)
+}
 
 var crcAlgorithms = []*checksum.CRCAlgorithm{checksum.CRC64NVME, checksum.CRC32C, checksum.CRC32}
 
@@ -45,11 +61,24 @@ func findCRC(header http.Header) (*checksum.CRCAlgorithm, []byte) {
 // findMD5 returns the ETag if it is an MD5, which it is not for a multipart object or with a KMS or customer key.
 func findMD5(header http.Header) []byte {
 	sum, err := hex.DecodeString(bucket.ParseETag(new(header.Get("ETag"))))
-	if err != nil || len(sum) != md5.Size || strings.HasPrefix(header.Get("X-Amz-Server-Side-Encryption"), "aws:") ||
-		header.Get("X-Amz-Server-Side-Encryption-Customer-Algorithm") != "" {
+	if err != nil || len(sum) != md5.Size || hasOpaqueTag(header) {
 		return nil
 	}
 	return sum
+}
+
+func hasOpaqueTag(header http.Header) bool {
+	return strings.HasPrefix(header.Get(encryptionHeader), "aws:") ||
+		header.Get(encryptionHeader+"-Customer-Algorithm") != ""
+}
+
+// ReadMD5 implements bucket.MD5Reader. rclone records the MD5 of an object whose ETag is none in its metadata.
+func (c *client) ReadMD5(ctx context.Context, object store.Object) (bucket.ProviderChecksum, error) {
+	header, err := c.readHeaders(ctx, object)
+	if sum := findMD5(header); sum != nil {
+		return bucket.ProviderChecksum{NewHash: md5.New, Sum: sum, IsPresumed: !c.isAmazon}, nil
+	}
+	return bucket.ProviderChecksum{NewHash: md5.New, Sum: bucket.DecodeChecksum(header.Get("X-Amz-Meta-Md5chksum"))}, err
 }
 
 // A singlePartCRC computes the composite CRC32C of an object of one part, which is the CRC32C of that part's CRC32C.
@@ -80,7 +109,9 @@ func (c *client) selectChecksum(header http.Header) bucket.ProviderChecksum {
 }
 
 // describeWrite uses the ETag only if the server has ignored the CRC32C, because that reads content again.
-func (c *client) describeWrite(header http.Header, content bucket.CheckedContent) (bucket.WriteResponse, error) {
+// sentMD5 is the result of computeRequiredMD5.
+func (c *client) describeWrite(header http.Header, content bucket.CheckedContent, sentMD5 []byte,
+) (_ bucket.WriteResponse, err error) {
 	response := bucket.WriteResponse{
 		Tag: bucket.ParseETag(new(header.Get("ETag"))), IsTagContentBased: true,
 		Checksum: bucket.DecodeChecksum(header.Get("X-Amz-Checksum-Crc32c")), ExpectedChecksum: content.Checksum,
@@ -89,10 +120,21 @@ func (c *client) describeWrite(header http.Header, content bucket.CheckedContent
 		return response, nil
 	}
 	c.ignoresCRC.Store(true)
-	var err error
-	response.Checksum = findMD5(header)
-	response.ExpectedChecksum, err = computeMD5(content)
+	response.Checksum, response.ExpectedChecksum = findMD5(header), sentMD5
+	if sentMD5 == nil {
+		response.ExpectedChecksum, err = computeMD5(content)
+	} else if hasOpaqueTag(header) {
+		response.Checksum = sentMD5 // A server that ignores Content-MD5 fails AcceptsWrongChecksum.
+	}
 	return response, err
+}
+
+// computeRequiredMD5 returns nil if the server verifies the CRC32C of a write.
+func (c *client) computeRequiredMD5(content bucket.CheckedContent) ([]byte, error) {
+	if !c.ignoresCRC.Load() {
+		return nil, nil
+	}
+	return computeMD5(content)
 }
 
 func computeMD5(content bucket.CheckedContent) ([]byte, error) {
@@ -111,7 +153,7 @@ func (c *client) AcceptsWrongChecksum(ctx context.Context, target bucket.Target)
 	return err == nil && c.requester.RunRequest(ctx, bucket.DescribeWrite(target.Name), func(ctx context.Context) error {
 		_, err := c.api.PutObject(ctx, &s3.PutObjectInput{
 			Bucket: c.bucketName, Key: &target.Name, Body: strings.NewReader("probe"),
-			ChecksumCRC32C: new(other.FormatChecksum()), ContentMD5: new(base64.StdEncoding.EncodeToString(otherMD5)),
+			ChecksumCRC32C: c.selectCRC(other.FormatChecksum()), ContentMD5: new(base64.StdEncoding.EncodeToString(otherMD5)),
 		}, skipPayloadHash, setHeaders(c.formatSettings(target)))
 		isAccepted = err == nil
 		return nil // The expected rejection must not be retried.

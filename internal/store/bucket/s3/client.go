@@ -15,11 +15,9 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
-	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	signer "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
-	"github.com/aws/smithy-go"
 	"github.com/aws/smithy-go/middleware"
 	smithytime "github.com/aws/smithy-go/time"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
@@ -44,8 +42,9 @@ type client struct {
 	// getOperation and putOperation have the region of api.
 	getOperation, putOperation *objectOperation
 	// isAmazon is false for a compatible server.
-	isAmazon bool
-	// ignoresCRC means that the server has answered a write without its CRC32C, so it may not verify one.
+	isAmazon  bool
+	transport store.Transport
+	// ignoresCRC means that the server gets no CRC32C, or has answered a write without it, so writes need Content-MD5.
 	ignoresCRC atomic.Bool
 }
 
@@ -58,49 +57,11 @@ func (c *client) applyOptions(options s3.Options) {
 // skipPayloadHash omits the SHA-256 of content over HTTP, as the SDK does over HTTPS. The CRC32C header is signed.
 var skipPayloadHash = s3.WithAPIOptions(signer.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware)
 
-func classifyError(err error) error {
-	if apiErr, hasCode := errors.AsType[smithy.APIError](err); hasCode {
-		code := strings.TrimPrefix(apiErr.ErrorCode(), "KMS.")
-		if _, isThrottled := retry.DefaultThrottleErrorCodes[code]; isThrottled {
-			return bucket.ErrThrottled
-		}
-		if _, isRetryable := retry.DefaultRetryableErrorCodes[code]; isRetryable {
-			return nil
-		}
-		switch code {
-		case "BadDigest",
-			"InvalidDigest",
-			"XAmzContentChecksumMismatch",
-			"IncompleteBody",
-			"OperationAborted",
-			"InternalError",
-			"RequestTimeTooSkewed",
-			"RequestExpired",
-			"RequestInTheFuture":
-			return nil
-		case "ConditionalRequestConflict":
-			return store.ErrChanged
-		case "InvalidPart":
-			return store.ErrIncomplete
-		case "InvalidObjectState":
-			return bucket.ErrArchived
-		case "ExpiredToken", "TokenRefreshRequired":
-			return bucket.ErrExpired
-		case "InvalidAccessKeyId", "SignatureDoesNotMatch":
-			return bucket.ErrRevoked
-		case "NoSuchBucket", "InvalidToken", "AuthorizationHeaderMalformed",
-			"QuotaExceeded", "XMinioAdminBucketQuotaExceeded":
-			return store.ErrUnavailable
-		}
-	}
-	if responseErr, hasResponse := errors.AsType[*smithyhttp.ResponseError](err); hasResponse {
-		return bucket.ClassifyStatus(responseErr.HTTPStatusCode())
-	}
-	return nil
-}
-
 // LocateBucket also directs all later requests to the bucket's region.
 func (c *client) LocateBucket(ctx context.Context) (string, error) {
+	if region := parseAccessPointRegion(*c.bucketName); region != "" {
+		return region, nil
+	}
 	region, err := bucket.SendRequest(ctx, c.requester, bucket.DescribeRead(*c.bucketName, 0),
 		func(ctx context.Context) (string, error) {
 			output, err := c.api.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: c.bucketName})
@@ -144,7 +105,11 @@ func (c *client) ListPage(ctx context.Context, request bucket.ListRequest) (buck
 		OptionalObjectAttributes: []types.OptionalObjectAttributes{types.OptionalObjectAttributesRestoreStatus},
 	}
 	return c.requester.SendListing(ctx, request, func(ctx context.Context) (bucket.ListResponse, error) {
-		return listObjects(ctx, c.api, &input)
+		response, err := listObjects(ctx, c.api, &input)
+		if c.isAmazon {
+			clearUntieredArchives(response.Objects)
+		}
+		return response, err
 	})
 }
 
@@ -163,9 +128,7 @@ func (c *client) describeObject(ctx context.Context, name string) (store.Object,
 			return bucket.Description{}, err
 		}
 		described := bucket.DescribeObject(name, output.ContentLength, output.ETag, output.LastModified)
-		if !strings.Contains(bucket.Dereference(output.Restore), "expiry-date") { // A restored copy is standard.
-			described.Class = convertClass(types.ObjectStorageClass(output.StorageClass))
-		}
+		setClassFromHead(&described, output)
 		return described, nil
 	})
 }
@@ -181,7 +144,7 @@ func (c *client) readHeaders(ctx context.Context, object store.Object) (header h
 	request := bucket.DescribeRead(object.Key, 0)
 	err = c.repeatRejectedHead(ctx, object.Key, func() error {
 		return c.requester.RunRequest(ctx, request, func(ctx context.Context) error {
-			output, err := c.api.HeadObject(ctx, &input, requestChecksum)
+			output, err := c.api.HeadObject(ctx, &input, setHeaders(map[string]string{checksumModeHeader: c.getChecksumMode()}))
 			if err == nil {
 				header = getResponse(output.ResultMetadata).Header
 			}
@@ -215,7 +178,7 @@ func (c *client) GetObject(ctx context.Context, request bucket.GetRequest, consu
 	ifMatch, _ := bucket.FormatConditions(request.Version)
 	err := c.requester.RunRequest(ctx, request.DescribeRead(), func(ctx context.Context) error {
 		header := make(http.Header, usualHeaderCount)
-		header.Set("X-Amz-Checksum-Mode", "ENABLED")
+		setOptionalHeader(header, checksumModeHeader, c.getChecksumMode())
 		setOptionalHeader(header, "If-Match", ifMatch)
 		setOptionalHeader(header, "Range", request.FormatRange())
 		response, err := c.getOperation.sendRequest(ctx, objectRequest{name: request.Name, header: header})
@@ -270,12 +233,13 @@ func (c *client) putContent(ctx context.Context, target bucket.Target, content b
 ) (store.Version, error) {
 	put := func(ctx context.Context, precondition store.Version) (bucket.WriteResponse, error) {
 		header := buildWriteHeader(target, content, properties)
-		if c.ignoresCRC.Load() {
-			sum, err := computeMD5(content)
-			if err != nil {
-				return bucket.WriteResponse{}, err
-			}
-			header.Set("Content-Md5", base64.StdEncoding.EncodeToString(sum))
+		md5Sum, err := c.computeRequiredMD5(content)
+		if err != nil {
+			return bucket.WriteResponse{}, err
+		}
+		setOptionalHeader(header, "Content-Md5", base64.StdEncoding.EncodeToString(md5Sum))
+		if c.transport.OmitsRequestChecksums {
+			header.Del(checksumHeader)
 		}
 		ifMatch, ifNoneMatch := bucket.FormatConditions(precondition)
 		setOptionalHeader(header, "If-Match", ifMatch)
@@ -286,7 +250,7 @@ func (c *client) putContent(ctx context.Context, target bucket.Target, content b
 			return bucket.WriteResponse{}, err
 		}
 		defer response.Body.Close()
-		return c.describeWrite(response.Header, content)
+		return c.describeWrite(response.Header, content, md5Sum)
 	}
 	return c.requester.SendWrite(ctx, content.DescribeWrite(target.Name), target.Precondition, put)
 }

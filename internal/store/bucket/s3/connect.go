@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/url"
 	"strings"
 	"time"
 
@@ -46,16 +45,17 @@ var Provider = bucket.Provider{
 		"ONEZONE_IA": store.ClassInfrequent, "GLACIER_IR": store.ClassCold,
 	},
 	Permissions: map[bucket.Operation]string{
-		bucket.OperationList:           "s3:ListBucket",
-		bucket.OperationRead:           "s3:GetObject, and kms:Decrypt for a KMS key",
-		bucket.OperationWrite:          "s3:PutObject, kms:GenerateDataKey for a KMS key, and s3:PutObjectTagging for tags",
+		bucket.OperationList: "s3:ListBucket",
+		bucket.OperationRead: "s3:GetObject, and kms:Decrypt for a KMS key",
+		bucket.OperationWrite: "s3:PutObject, kms:GenerateDataKey for a KMS key, s3:PutObjectTagging for tags, " +
+			"s3:PutObjectAcl for an acl, and the sse_kms_key_id that the bucket's policy may require",
 		bucket.OperationListParts:      "s3:ListMultipartUploadParts",
 		bucket.OperationAbort:          "s3:AbortMultipartUpload",
 		bucket.OperationDeleteMetadata: "s3:DeleteObject",
 		bucket.OperationDelete:         "s3:DeleteObject",
 	},
 	Configure: configureCredential, ExportCredential: exportCredential, IssueCredential: issueCredential,
-	NewClient: newClient,
+	ValidateSettings: validateSettings, ListPolicyRequirements: listPolicyRequirements, NewClient: newClient,
 }
 
 func loadOptions(ctx context.Context) (s3.Options, error) {
@@ -66,8 +66,9 @@ func loadOptions(ctx context.Context) (s3.Options, error) {
 	return s3.NewFromConfig(settings).Options(), nil
 }
 
-func configureCredential(ctx context.Context, _ string, configured *store.Credential) (store.Credential, error) {
-	credential := bucket.Dereference(configured)
+func configureCredential(ctx context.Context, bucketName string, configured *store.Credential,
+) (credential store.Credential, err error) {
+	credential = bucket.Dereference(configured)
 	if configured == nil {
 		options, err := loadOptions(ctx)
 		if err != nil {
@@ -77,7 +78,10 @@ func configureCredential(ctx context.Context, _ string, configured *store.Creden
 		credential.Region = options.Region
 	}
 	credential.Endpoint = strings.TrimSuffix(cmp.Or(credential.Endpoint, amazonEndpoint), "/")
-	return credential, nil
+	if credential.Transport, err = readTransport(ctx, credential); err != nil {
+		return credential, err
+	}
+	return credential, validateBucketName(bucketName)
 }
 
 func exportCredential(ctx context.Context, credential store.Credential) (store.Credential, error) {
@@ -127,8 +131,12 @@ func issueCredential(ctx context.Context, credential store.Credential) (store.Cr
 	if credential.RoleARN == "" {
 		return credential, nil
 	}
+	httpClient, err := newTokenClient(credential.Transport)
+	if err != nil {
+		return credential, err
+	}
 	options := sts.Options{
-		Region: cmp.Or(credential.Region, defaultRegion), Retryer: aws.NopRetryer{},
+		Region: cmp.Or(credential.Region, defaultRegion), Retryer: aws.NopRetryer{}, HTTPClient: httpClient,
 		Credentials: credentials.NewStaticCredentialsProvider(
 			credential.AccessKeyID, credential.SecretAccessKey, credential.SessionToken),
 	}
@@ -168,29 +176,18 @@ func newClient(ctx context.Context, bucketName string, initial store.Credential,
 	if requester.GetSettings(bucket.Target{}).RequesterPays {
 		options.APIOptions = append(options.APIOptions, smithyhttp.SetHeaderValue("X-Amz-Request-Payer", "requester"))
 	}
-	options.Region = cmp.Or(initial.Region, defaultRegion)
+	options.Region = cmp.Or(parseAccessPointRegion(bucketName), initial.Region, defaultRegion)
 	options.HTTPClient = requester.HTTPClient
 	options.Retryer = aws.NopRetryer{}
-	options.UsePathStyle = options.BaseEndpoint != nil
+	applyTransport(&options, initial.Transport)
+	options.UsePathStyle = options.UsePathStyle && parseAccessPointRegion(bucketName) == ""
 	options.ContinueHeaderThresholdBytes = -1
 	options.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
 	options.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
-	c := &client{bucketName: &bucketName, requester: requester, isAmazon: options.BaseEndpoint == nil}
+	c := &client{
+		bucketName: &bucketName, requester: requester, isAmazon: options.BaseEndpoint == nil, transport: initial.Transport,
+	}
+	c.ignoresCRC.Store(initial.Transport.OmitsRequestChecksums)
 	c.applyOptions(options)
 	return c, nil
-}
-
-// formatSettings returns the headers that give a new object the configured class, key and tags.
-func (c *client) formatSettings(target bucket.Target) map[string]string {
-	settings := c.requester.GetSettings(target)
-	tags := url.Values{}
-	for name, value := range settings.ParseTags() {
-		tags.Set(name, value)
-	}
-	headers := map[string]string{"X-Amz-Storage-Class": settings.StorageClass, "X-Amz-Tagging": encodeTags(tags)}
-	if settings.EncryptionKey != "" {
-		headers["X-Amz-Server-Side-Encryption"] = "aws:kms"
-		headers["X-Amz-Server-Side-Encryption-Aws-Kms-Key-Id"] = settings.EncryptionKey
-	}
-	return headers
 }

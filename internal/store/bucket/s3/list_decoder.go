@@ -64,7 +64,7 @@ func parseEntry(content, scratch []byte) (described bucket.Description, isPlain 
 			err = described.ModTime.UnmarshalText(text)
 			described.Revision = bucket.ConvertModTime(&described.ModTime)
 		case "StorageClass":
-			described.Class = convertClass(types.ObjectStorageClass(text))
+			setClass(&described, types.ObjectStorageClass(text))
 		case "ChecksumAlgorithm", "ChecksumType", "Owner":
 			return element.IsWellFormed()
 		default:
@@ -79,7 +79,7 @@ func parseEntry(content, scratch []byte) (described bucket.Description, isPlain 
 func convertListing(objects []bucket.Description, output *s3.ListObjectsV2Output) (_ bucket.ListResponse, err error) {
 	for _, listed := range output.Contents {
 		described := bucket.DescribeObject(aws.ToString(listed.Key), listed.Size, listed.ETag, listed.LastModified)
-		described.Class = convertClass(listed.StorageClass)
+		setClass(&described, listed.StorageClass)
 		if described.Class == store.ClassOffline && bucket.Dereference(listed.RestoreStatus).RestoreExpiryDate != nil {
 			described.Class = store.ClassStandard
 		}
@@ -94,17 +94,4 @@ func convertListing(objects []bucket.Description, output *s3.ListObjectsV2Output
 		Objects: objects, NextToken: aws.ToString(output.NextContinuationToken), Token: output.ContinuationToken,
 		IsListing: output.IsTruncated != nil, IsTruncated: output.IsTruncated, ObjectCount: output.KeyCount,
 	}, err
-}
-
-// convertClass returns the class of an object without a restored copy.
-func convertClass(class types.ObjectStorageClass) store.StorageClass {
-	switch class {
-	case types.ObjectStorageClassStandardIa, types.ObjectStorageClassOnezoneIa:
-		return store.ClassInfrequent
-	case types.ObjectStorageClassGlacierIr:
-		return store.ClassCold
-	case types.ObjectStorageClassGlacier, types.ObjectStorageClassDeepArchive:
-		return store.ClassOffline
-	}
-	return store.ClassStandard
 }

@@ -18,7 +18,7 @@ type statement struct {
 // describeLeastGrant returns an IAM policy.
 func describeLeastGrant(bucketName, prefix string, settings store.Settings, isWritten, isCompatible bool) string {
 	prefix = strings.NewReplacer("*", "${*}", "?", "${?}", "$", "${$}").Replace(prefix)
-	bucketARN := "arn:aws:s3:::" + bucketName
+	bucketARN, objectPrefix := formatARNs(bucketName)
 	var statements []statement
 	allowActions := func(resource string, actions ...string) {
 		statements = append(statements, statement{Effect: "Allow", Action: actions, Resource: resource})
@@ -32,7 +32,7 @@ func describeLeastGrant(bucketName, prefix string, settings store.Settings, isWr
 	if isWritten {
 		objectActions = append(objectActions, "s3:PutObject", "s3:ListMultipartUploadParts", "s3:AbortMultipartUpload")
 		keyActions = append(keyActions, "kms:GenerateDataKey")
-		allowActions(bucketARN+"/"+prefix+store.MetadataDirectory+"/*", "s3:DeleteObject")
+		allowActions(objectPrefix+prefix+store.MetadataDirectory+"/*", "s3:DeleteObject")
 	}
 	// A fence rewrites an object with its tags and grants. MinIO rejects a policy that has s3:GetObjectAcl.
 	if isWritten && !isCompatible {
@@ -41,7 +41,10 @@ func describeLeastGrant(bucketName, prefix string, settings store.Settings, isWr
 	if isWritten && (!isCompatible || len(settings.Tags) > 0) {
 		objectActions = append(objectActions, "s3:PutObjectTagging")
 	}
-	allowActions(bucketARN+"/"+prefix+"*", objectActions...)
+	if isWritten && !isCompatible && settings.ACL != "" {
+		objectActions = append(objectActions, "s3:PutObjectAcl")
+	}
+	allowActions(objectPrefix+prefix+"*", objectActions...)
 	if settings.EncryptionKey != "" {
 		allowActions(settings.EncryptionKey, keyActions...)
 	}

@@ -87,8 +87,8 @@ func declareTrailer(contentLength units.Bytes) []func(*s3.Options) {
 
 // acceptsTrailers asks a compatible server once, with a write among the records of upload.
 func (c *client) acceptsTrailers(ctx context.Context, upload bucket.Upload) (bool, error) {
-	if c.isAmazon {
-		return true, nil
+	if c.isAmazon || c.transport.OmitsRequestChecksums {
+		return c.isAmazon, nil
 	}
 	c.trailerMutex.Lock()
 	defer c.trailerMutex.Unlock()

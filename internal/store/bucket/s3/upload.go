@@ -3,6 +3,7 @@ package s3
 import (
 	"cmp"
 	"context"
+	"encoding/base64"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -15,8 +16,12 @@ import (
 )
 
 func (c *client) CreateUpload(ctx context.Context, target bucket.Target) (string, error) {
+	algorithm := types.ChecksumAlgorithmCrc32c
+	if c.transport.OmitsRequestChecksums {
+		algorithm = ""
+	}
 	uploadID, isRepeated, err := c.startUpload(ctx, s3.CreateMultipartUploadInput{
-		Key: &target.Name, ChecksumAlgorithm: types.ChecksumAlgorithmCrc32c,
+		Key: &target.Name, ChecksumAlgorithm: algorithm,
 		Metadata:           bucket.ExtractUserMetadata(target.Attributes),
 		ContentType:        target.LookupAttribute(bucket.ContentType),
 		ContentEncoding:    target.LookupAttribute(bucket.ContentEncoding),
@@ -68,17 +73,21 @@ func (c *client) PutOnlyPart(ctx context.Context, upload bucket.Upload, content 
 // uploadPart returns the part's ETag without quotes.
 func (c *client) uploadPart(ctx context.Context, upload bucket.Upload, partNumber int32, content bucket.CheckedContent,
 ) (string, error) {
-	input := s3.UploadPartInput{
-		Bucket: c.bucketName, Key: &upload.Name, UploadId: &upload.ID, PartNumber: &partNumber,
-		ChecksumCRC32C: new(content.FormatChecksum()),
-	}
 	put := func(ctx context.Context, _ store.Version) (bucket.WriteResponse, error) {
-		input.Body = content.NewReader()
+		md5Sum, err := c.computeRequiredMD5(content)
+		if err != nil {
+			return bucket.WriteResponse{}, err
+		}
+		input := s3.UploadPartInput{
+			Bucket: c.bucketName, Key: &upload.Name, UploadId: &upload.ID, PartNumber: &partNumber, Body: content.NewReader(),
+			ChecksumCRC32C: c.selectCRC(content.FormatChecksum()),
+			ContentMD5:     bucket.OmitEmpty(base64.StdEncoding.EncodeToString(md5Sum)),
+		}
 		output, err := c.api.UploadPart(ctx, &input, skipPayloadHash)
 		if err != nil {
 			return bucket.WriteResponse{}, err
 		}
-		return c.describeWrite(getResponse(output.ResultMetadata).Header, content)
+		return c.describeWrite(getResponse(output.ResultMetadata).Header, content, md5Sum)
 	}
 	etag, err := c.requester.SendWrite(ctx, content.DescribeWrite(upload.Name), "", put)
 	return string(etag), err
@@ -133,7 +142,7 @@ func (c *client) CompleteUpload(
 	for _, part := range parts {
 		completed.Parts = append(completed.Parts,
 			types.CompletedPart{
-				PartNumber: new(int32(part.Index + 1)), ETag: &part.ID, ChecksumCRC32C: bucket.OmitEmpty(part.Checksum),
+				PartNumber: new(int32(part.Index + 1)), ETag: &part.ID, ChecksumCRC32C: c.selectCRC(part.Checksum),
 			})
 	}
 	complete := func(ctx context.Context, precondition store.Version) (bucket.WriteResponse, error) {
@@ -144,7 +153,12 @@ func (c *client) CompleteUpload(
 		})
 		return bucket.WriteResponse{Tag: bucket.ParseETag(bucket.Dereference(output).ETag)}, err
 	}
-	return c.requester.SendWrite(ctx, bucket.DescribeAssembly(upload.Name), upload.Precondition, complete)
+	version, err := c.requester.SendWrite(ctx, bucket.DescribeAssembly(upload.Name), upload.Precondition, complete)
+	// After a conflict, S3 requires a new upload. A staged write, which has one part, creates that in its next round.
+	if hasErrorCode(err, conflictCode) && len(parts) > 1 {
+		_ = c.AbortUpload(ctx, upload) // After an error, the next completion conflicts again.
+	}
+	return version, err
 }
 
 func (c *client) AbortUpload(ctx context.Context, upload bucket.Upload) error {

@@ -55,7 +55,11 @@ func (c *client) rewriteObject(ctx context.Context, object store.Object, propert
 }
 
 func (c *client) formatCopySource(name string) *string {
-	return new(*c.bucketName + "/" + strings.NewReplacer("+", "%20", "%2F", "/").Replace(url.QueryEscape(name)))
+	prefix := *c.bucketName + "/"
+	if parseAccessPointRegion(*c.bucketName) != "" {
+		_, prefix = formatARNs(*c.bucketName)
+	}
+	return new(prefix + strings.NewReplacer("+", "%20", "%2F", "/").Replace(url.QueryEscape(name)))
 }
 
 func (c *client) copyInParts(ctx context.Context, object store.Object, partCount int, properties map[string]string,
