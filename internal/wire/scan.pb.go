@@ -576,9 +576,11 @@ type CompactionPlan struct {
 	// If not zero, no run precedes the inputs, and the tombstones up to this time are dropped.
 	ExpiryUnixNanos int64 `protobuf:"varint,5,opt,name=expiry_unix_nanos,json=expiryUnixNanos,proto3" json:"expiry_unix_nanos,omitempty"`
 	// Why a block has failed. The inputs then stay.
-	Failure       string `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Failure string `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
+	// The runs of these jobs, which own other ranges, are no inputs.
+	ExcludedJobIds []string `protobuf:"bytes,700,rep,name=excluded_job_ids,json=excludedJobIds,proto3" json:"excluded_job_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CompactionPlan) Reset() {
@@ -651,6 +653,13 @@ func (x *CompactionPlan) GetFailure() string {
 		return x.Failure
 	}
 	return ""
+}
+
+func (x *CompactionPlan) GetExcludedJobIds() []string {
+	if x != nil {
+		return x.ExcludedJobIds
+	}
+	return nil
 }
 
 // VerifyTask makes a gateway run a part of a verification.
@@ -1199,14 +1208,15 @@ const file_wire_scan_proto_rawDesc = "" +
 	"\tBlockPlan\x12(\n" +
 	"\x10input_file_count\x18\x01 \x01(\x03R\x0einputFileCount\x12(\n" +
 	"\x10block_file_count\x18\x02 \x01(\x03R\x0eblockFileCount\x12*\n" +
-	"\x11output_file_count\x18\x03 \x01(\x03R\x0foutputFileCount\"\x80\x02\n" +
+	"\x11output_file_count\x18\x03 \x01(\x03R\x0foutputFileCount\"\xab\x02\n" +
 	"\x0eCompactionPlan\x12-\n" +
 	"\x06blocks\x18\x01 \x01(\v2\x15.hopcopy.v1.BlockPlanR\x06blocks\x12'\n" +
 	"\x0ffirst_directory\x18\x02 \x01(\tR\x0efirstDirectory\x12%\n" +
 	"\x0elast_directory\x18\x03 \x01(\tR\rlastDirectory\x12)\n" +
 	"\x10output_directory\x18\x04 \x01(\tR\x0foutputDirectory\x12*\n" +
 	"\x11expiry_unix_nanos\x18\x05 \x01(\x03R\x0fexpiryUnixNanos\x12\x18\n" +
-	"\afailure\x18\x06 \x01(\tR\afailure\"^\n" +
+	"\afailure\x18\x06 \x01(\tR\afailure\x12)\n" +
+	"\x10excluded_job_ids\x18\xbc\x05 \x03(\tR\x0eexcludedJobIds\"^\n" +
 	"\n" +
 	"VerifyTask\x12(\n" +
 	"\x04scan\x18\x01 \x01(\v2\x14.hopcopy.v1.ScanTaskR\x04scan\x12&\n" +

@@ -107,6 +107,7 @@ func (c *linkChecker) isOwnDestination(ctx context.Context, directory string) bo
 		return false
 	}
 	defer opened.Close()
-	owner, _ := receipt.ReadOwner(ctx, opened) // The record of this job is intact and readable by all users.
+	// The record of this job is intact and readable by all users.
+	owner, _ := receipt.ReadOwnerRecord(ctx, opened, receipt.FormatOwnerName(c.JobID, c.matcher.GetDirectories().IsWholeRoot()))
 	return owner != nil && owner.JobID == c.JobID
 }

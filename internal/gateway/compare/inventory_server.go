@@ -41,6 +41,8 @@ type InventoryServer struct {
 
 	tableMutex concurrent.IOMutex
 	table      *receipt.Table
+	// rangeTable is the job's part of rangeSource, which is or was table.
+	rangeTable, rangeSource *receipt.Table
 	// pass is the job's pass for which table and writers were read.
 	pass uint32
 	// writers caches the result of receipt.ListUnfinishedWriters if hasWriters is set.
@@ -162,6 +164,9 @@ func (r *InventoryServer) scanPages(
 	if err != nil {
 		return err
 	}
+	if table, err = r.GetRangeTable(ctx); err != nil {
+		return err
+	}
 	nextReceipt, stop := iter.Pull2(table.IterateForJob(ctx, r.policy.JobID, startAfter, string(request.LastKey)))
 	defer stop()
 	builder := &pageBuilder{
@@ -169,7 +174,7 @@ func (r *InventoryServer) scanPages(
 		page:    &wire.ListInventoryResponse{NewestRunStart: newestRunStart},
 		skipped: r.policy.listSkippedRanges(table),
 	}
-	if err := cmp.Or(builder.advanceReceipt(), builder.checkAncestorOwners(ctx, startAfter)); err != nil {
+	if err := cmp.Or(builder.advanceReceipt(), builder.checkOwnersAbove(ctx, startAfter)); err != nil {
 		return err
 	}
 	var next store.Object
@@ -200,7 +205,7 @@ func (r *InventoryServer) listObjects(scan *inventoryScan, startAfter string, ne
 		if !r.policy.HasDirectoryModes {
 			keys.LastKey = *scan.lastKey.Load()
 		}
-		for object, err := range r.destination.List(ctx, keys) {
+		for object, err := range listDirectories(ctx, r.destination, r.policy.Directories, keys) {
 			switch {
 			case err == nil && store.KeyRange{LastKey: *scan.lastKey.Load()}.EndsBefore(object.Key):
 				*next = object
@@ -243,6 +248,24 @@ func (r *InventoryServer) GetTable(ctx context.Context) (table *receipt.Table, e
 		r.table, err = receipt.OpenTable(ctx, r.destination)
 	}
 	return r.table, err
+}
+
+// GetRangeTable is GetTable for only the job's directories.
+func (r *InventoryServer) GetRangeTable(ctx context.Context) (*receipt.Table, error) {
+	table, err := r.GetTable(ctx)
+	if err != nil {
+		return nil, err
+	}
+	r.tableMutex.Lock()
+	defer r.tableMutex.Unlock()
+	if r.rangeSource != table {
+		selected, err := table.SelectDirectories(ctx, r.policy.Directories, r.policy.JobID)
+		if err != nil {
+			return nil, err
+		}
+		r.rangeTable, r.rangeSource = selected, table
+	}
+	return r.rangeTable, nil
 }
 
 func (r *InventoryServer) discardTable() {

@@ -16,7 +16,7 @@ import (
 // would expose partial objects, and would lock the new copy for a job that never releases it.
 var transientNames = []string{
 	"owner.json", "staging", "tmp", "writers", "replacements", "identities", "deletions", local.ProbeRecordDirectory,
-	"unrevoked", store.PublicationDirectory,
+	"unrevoked", store.PublicationDirectory, receipt.RangeDirectory,
 }
 
 // isTransientKey reports whether key is job state in a subdirectory of the source that is another job's destination.

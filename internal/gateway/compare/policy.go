@@ -33,6 +33,8 @@ type Policy struct {
 	IsExcluded func(key string) bool
 	// MatchesSentinel applies the globs of --publish-last. It is nil if the job has none.
 	MatchesSentinel func(key string) bool
+	// Directories is the job's range at the destination. No key outside it is listed or changed.
+	Directories selection.Directories
 	// StartAfter precedes the first key that the globs of the job select.
 	StartAfter string
 	// CheckNestedOwner, if set, returns an error unless the job may share the destination with the owner of a
@@ -53,6 +55,7 @@ func NewPolicy(spec *hopcopyv1.JobSpec, destinationIndex int) (Policy, error) {
 	policy := Policy{Options: decision.NewOptions(selected), SourceID: receipt.ComputeSourceID(spec.GetSource())}
 	_, policy.HasDirectoryModes = storeurl.GetDirectory(spec.GetDestinations()[destinationIndex].GetUrl())
 	_, policy.HasDirectorySource = storeurl.GetDirectory(spec.GetSource().GetUrl())
+	policy.Directories = selection.FindDestinationRange(spec, destinationIndex)
 	policy.confirmsMounts = selected.GetConfirmMounts()
 	policy.confirmationName = FormatConfirmationName(spec, destinationIndex)
 	jobMatcher, jobErr := selection.Compile(selected)

@@ -75,7 +75,7 @@ func decodeRecords(encoded *wire.ReceiptedKeys, state decision.Copy) ([]keyRecor
 func (r *InventoryServer) ListRemoved(
 	ctx context.Context, request *wire.ListRemovedRequest,
 ) (*wire.ListRemovedResponse, error) {
-	table, err := r.GetTable(ctx)
+	table, err := r.GetRangeTable(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -73,12 +73,21 @@ func (l *sourceLister) listObjects(ctx context.Context, emit func(listedObject) 
 		return l.lookupObjects(ctx, emit)
 	}
 	l.policy.freeCount = freeSourceSeekCount
-	seekKey, err := l.listUntilGap(ctx, string(l.Checkpoint.GetLastKey()), emit)
+	startAfter := string(l.Checkpoint.GetLastKey())
+	if l.hasDirectories() {
+		if seekKey, _ := l.findGapEnd(startAfter); seekKey > startAfter {
+			startAfter = seekKey
+		}
+	}
+	seekKey, err := l.listUntilGap(ctx, startAfter, emit)
 	for err == nil && seekKey != "" {
 		seekKey, err = l.listUntilGap(ctx, seekKey, emit)
 	}
 	return err
 }
+
+// hasDirectories means that the listing skips every gap, so that its time does not depend on the rest of the source.
+func (l *sourceLister) hasDirectories() bool { return !l.matcher.GetDirectories().IsWholeRoot() }
 
 // lookupObjects is listObjects for a short file list.
 func (l *sourceLister) lookupObjects(ctx context.Context, emit func(listedObject) error) error {
@@ -125,7 +134,7 @@ func (l *sourceLister) listUntilGap(ctx context.Context, lastKey string, emit fu
 			return "", err
 		}
 		keyCount++
-		if keyCount%seekCheckInterval != 0 {
+		if keyCount%seekCheckInterval != 0 && l.matcher.GetDirectories().ContainsKey(listed.Key) {
 			continue
 		}
 		if seekKey, isGap := l.findGapEnd(listed.Key); isGap {
@@ -145,8 +154,8 @@ func (l *sourceLister) listUntilGap(ctx context.Context, lastKey string, emit fu
 // findPrefixEnd returns a key after the listed prefix that key has, or "". It bounds what a listing reads ahead.
 func (l *sourceLister) findPrefixEnd(key string) string {
 	prefix, _ := l.matcher.FindListedPrefix(key)
-	if last := len(prefix) - 1; last >= 0 && prefix[last] < '~' && strings.HasPrefix(key, prefix) &&
-		l.policy.freeCount > 0 {
+	if last := len(prefix) - 1; last >= 0 && prefix[last] < '~' &&
+		(l.hasDirectories() || strings.HasPrefix(key, prefix) && l.policy.freeCount > 0) {
 		return prefix[:last] + string(rune(prefix[last]+1))
 	}
 	return ""
@@ -192,5 +201,5 @@ func (l *sourceLister) findGapEnd(key string) (seekKey string, isGap bool) {
 		l.policy.endGap()
 	}
 	seekKey = findSeekKey(key, candidate)
-	return seekKey, seekKey > key && l.policy.addUseless(seekCheckInterval)
+	return seekKey, seekKey > key && (l.hasDirectories() || l.policy.addUseless(seekCheckInterval))
 }

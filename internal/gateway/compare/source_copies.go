@@ -146,7 +146,7 @@ func (d *copyDetector) isPathInCopy(path string) bool {
 func (d *copyDetector) hasMetadataKeys(ctx context.Context, prefix string) (bool, error) {
 	metadataPrefix := prefix + store.MetadataDirectory + "/"
 	lookUp := func() (bool, error) { return d.hasKeyBelow(ctx, metadataPrefix) }
-	if metadataPrefix <= string(d.Checkpoint.GetLastKey()) {
+	if metadataPrefix <= string(d.Checkpoint.GetLastKey()) || !d.matcher.GetDirectories().ContainsKey(metadataPrefix) {
 		cached, _ := d.bucketCopies.startLookups.LoadOrStore(prefix, concurrent.CacheResult(lookUp))
 		return cached.(func() (bool, error))()
 	} else if d.lastKey != "" && metadataPrefix >= d.lastKey {

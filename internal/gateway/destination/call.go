@@ -101,7 +101,7 @@ func (d *Destination) listInventory(ctx context.Context, target store.Store, req
 
 func (d *Destination) splitKeys(ctx context.Context, target store.Store, request *wire.SplitKeysRequest,
 ) (encoded []*wire.KeyPiece, _ error) {
-	table, err := d.getInventoryServer(target).GetTable(ctx)
+	table, err := d.getInventoryServer(target).GetRangeTable(ctx)
 	if err != nil {
 		return nil, err
 	}

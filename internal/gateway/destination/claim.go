@@ -1,6 +1,7 @@
 package destination
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,10 +34,14 @@ type claimant struct {
 // has started since, or is of another cluster with the same ID.
 func (c *claimant) isStale(owner *receipt.Owner) bool {
 	assignment := c.config.Assignment
-	return slices.Contains(assignment.GetExternalEndedJobIds(), owner.JobID) ||
-		slices.Contains(assignment.GetEndedJobIds(), owner.JobID) ||
+	return c.hasEnded(owner.JobID) ||
 		c.isOfCluster(owner) && !slices.Contains(assignment.GetUnfinishedJobIds(), owner.JobID) &&
 			owner.ClaimTime.Unix() < assignment.GetHistoryStartUnixSeconds()
+}
+
+func (c *claimant) hasEnded(jobID string) bool {
+	return slices.Contains(c.config.Assignment.GetExternalEndedJobIds(), jobID) ||
+		slices.Contains(c.config.Assignment.GetEndedJobIds(), jobID)
 }
 
 // isOfCluster also recognizes a job that has claimed under the cluster's earlier credentials or work store.
@@ -68,9 +73,31 @@ func isReleased(ctx context.Context, target store.Metadata, owner *receipt.Owner
 // readOwner returns the owner record, which may be nil, or ErrOwned if the job cannot claim the destination.
 // Only a listing may replace a stale record, so a gateway that wakes after its job has ended never does.
 func (c *claimant) readOwner(ctx context.Context, target store.Metadata, isListing bool) (*receipt.Owner, error) {
-	owner, err := receipt.ReadOwner(ctx, target)
-	if owner == nil || c.isOwn(owner) || isListing && c.isStale(owner) {
+	owner, err := c.readOwnRecord(ctx, target)
+	if owner == nil || c.isOwn(owner) {
 		return owner, err
+	}
+	if owner.IsShared() {
+		if _, err := c.checkRangeClaims(ctx, target); err != nil {
+			return nil, err
+		} else if !isListing {
+			return nil, describeLateRecord("a job for some directories")
+		}
+		return owner, nil
+	}
+	return c.checkOwner(ctx, target, owner, isListing)
+}
+
+func describeLateRecord(author string) error {
+	return outcome.WithClass(outcome.StateLost,
+		fmt.Errorf("%w: %s has created %s since the listing", receipt.ErrOwned, author, receipt.OwnerPath))
+}
+
+// checkOwner is readOwner for the record of another job for the whole root.
+func (c *claimant) checkOwner(ctx context.Context, target store.Metadata, owner *receipt.Owner, isListing bool,
+) (*receipt.Owner, error) {
+	if isListing && c.isStale(owner) {
+		return owner, nil
 	}
 	if isListing && c.config.Assignment.GetSpec().GetDryRun() && c.isOfCluster(owner) {
 		return nil, nil // A dry run claims nothing, and may quote what that job has left to do.
@@ -81,9 +108,7 @@ func (c *claimant) readOwner(ctx context.Context, target store.Metadata, isListi
 	case !isEnded && !c.isStale(owner):
 		return nil, owner.DescribeConflict(receipt.OwnerPath + " in the destination")
 	case !isListing:
-		return nil, outcome.WithClass(outcome.StateLost,
-			fmt.Errorf("%w: a delayed request of job %s has created %s since the listing",
-				receipt.ErrOwned, owner.JobID, receipt.OwnerPath))
+		return nil, describeLateRecord("a delayed request of job " + owner.JobID)
 	}
 	return owner, nil
 }
@@ -107,9 +132,17 @@ func (c *claimant) openWriter(
 					err = errors.Join(err, writer.Close())
 				}
 			}
+			if err == nil && isListing && !c.isWholeRoot() {
+				if err = c.confirmRangeClaim(ctx, target, writer, owner); err != nil {
+					err = errors.Join(err, writer.Close())
+				}
+			}
 			if !errors.Is(err, store.ErrFenced) || claimed.pass >= pass || !isRevoked(ctx, target, claimed) {
 				return writer, owner, classifyOpenError(ctx, target, claimed, err)
 			}
+		}
+		if !c.isWholeRoot() && !isListing { // Other jobs merge receipts on the premise that a claim precedes its listing.
+			return nil, nil, describeClaimLoss("so the job must compare its directories again")
 		}
 		if err := c.checkNesting(ctx, target, !isListing); err != nil {
 			return nil, nil, err
@@ -149,6 +182,12 @@ func (c *claimant) openClaimingWriter(
 		receiptCheck.Go(func() error { return c.checkUncomparedReceipts(ctx, target) })
 	}
 	next := scope{c.config.JobID, pass}
+	if !c.isWholeRoot() {
+		flag := receipt.RangeFlag{JobID: next.jobID, Kind: receipt.FlagClaiming, Pass: pass}
+		if err := target.WriteMetadata(ctx, flag.FormatName(), nil); err != nil {
+			return nil, err
+		}
+	}
 	writer, err := target.OpenWriter(ctx, next.formatDataID(), c.config.GatewayID)
 	if receiptErr := receiptCheck.Wait(); err == nil && receiptErr != nil {
 		return nil, errors.Join(receiptErr, writer.Close())
@@ -216,31 +255,60 @@ func isRevoked(ctx context.Context, target store.Store, claimed scope) bool {
 // nested destinations concurrently, at least one therefore sees the other.
 func (c *claimant) writeClaim(
 	ctx context.Context, target store.Store, writer store.Writer, previous *receipt.Owner, record receipt.Owner,
-) (err error) {
-	fenced := store.FenceMetadata(target, writer)
-	if previous == nil {
-		err = receipt.WriteOwner(ctx, fenced.CreateMetadata, record)
-	} else if err = c.endStaleClaim(ctx, fenced, previous); err == nil {
-		err = replaceOwner(ctx, writer, previous, record)
+) error {
+	if !c.isWholeRoot() {
+		return c.writeRangeClaim(ctx, target, writer, previous, record)
 	}
-	if err != nil {
+	fenced := store.FenceMetadata(target, writer)
+	if previous.IsShared() { // Its last job may still be deleting it.
+		if _, err := c.admitClaim(ctx, target, fenced); err != nil {
+			return err
+		}
+	}
+	if err := c.writeRecord(ctx, fenced, writer, previous, record); err != nil {
 		return err
 	}
-	checks, checkCtx := errgroup.WithContext(ctx)
-	checks.Go(func() error { return c.checkNesting(checkCtx, fenced, record.FollowsComparison) })
-	if previous == nil {
-		checks.Go(func() error { return c.revokeOrphanedWriters(checkCtx, target) })
-	}
-	// Only a claim that has won may fence above it, so that a concurrent claim that it fences finds its record.
-	if err = checks.Wait(); err == nil {
-		ancestors := listAncestors(c.config.getLocation().GetUrl())
-		err = pipeline.VisitIndexes(ctx, len(ancestors), len(ancestors),
-			func(ctx context.Context, i int) error { return c.revokeOrphanedAncestorWriters(ctx, ancestors[i]) })
-	}
+	err := pipeline.RunTogether(func() error {
+		_, err := c.admitClaim(ctx, target, fenced)
+		return err
+	}, func() error {
+		return c.confirmClaim(ctx, target, fenced, &record, previous == nil || previous.IsShared())
+	})
 	if err != nil {
 		return errors.Join(err, receipt.DeleteOwner(ctx, fenced))
 	}
 	return nil
+}
+
+// writeRecord creates record, or replaces previous.
+func (c *claimant) writeRecord(
+	ctx context.Context, fenced store.Store, writer store.Writer, previous *receipt.Owner, record receipt.Owner,
+) error {
+	if previous == nil {
+		return receipt.WriteOwner(ctx, fenced.CreateMetadata, record)
+	}
+	if !previous.IsShared() {
+		if err := c.endStaleClaim(ctx, fenced, previous); err != nil {
+			return err
+		}
+	}
+	return replaceOwner(ctx, writer, previous, record)
+}
+
+// confirmClaim follows the write of record. isNew means that no earlier record has named a job.
+func (c *claimant) confirmClaim(ctx context.Context, target, fenced store.Store, record *receipt.Owner, isNew bool) error {
+	checks, checkCtx := errgroup.WithContext(ctx)
+	checks.Go(func() error { return c.checkNesting(checkCtx, fenced, record.FollowsComparison) })
+	if isNew {
+		checks.Go(func() error { return c.revokeOrphanedWriters(checkCtx, target) })
+	}
+	if err := checks.Wait(); err != nil {
+		return err
+	}
+	// Only a claim that has won may fence above it, so that a concurrent claim that it fences finds its record.
+	ancestors := listAncestors(c.config.getLocation().GetUrl())
+	return pipeline.VisitIndexes(ctx, len(ancestors), len(ancestors),
+		func(ctx context.Context, i int) error { return c.revokeOrphanedAncestorWriters(ctx, ancestors[i]) })
 }
 
 // replaceOwner compares and swaps wherever isReleased lets the jobs of several clusters replace one record.
@@ -305,22 +373,24 @@ func (c *claimant) checkLateNestedOwners(ctx context.Context, target store.Store
 // with this job's, as under another name of the store, this job must list again to do so.
 func (c *claimant) checkLateNestedOwner(ctx context.Context, owner *receipt.Owner, recordKey string) error {
 	isCeded, err := c.checkNestedOwner(ctx, owner, recordKey)
-	if err != nil || !isCeded || c.isOwn(owner) || c.isStale(owner) ||
+	if err != nil || !isCeded || c.isOwn(owner) || !owner.IsShared() && c.isStale(owner) ||
 		slices.Contains(owner.EnclosingJobIDs, c.config.JobID) {
 		return err
 	}
 	return outcome.WithClass(outcome.StateLost,
-		fmt.Errorf("job %s has written %q since the listing", owner.JobID, recordKey))
+		fmt.Errorf("job %s has written %q since the listing", cmp.Or(owner.JobID, "for some directories"), recordKey))
 }
 
 // listAncestors follows the symbolic links in the path of a directory.
-func listAncestors(url string) []string {
+func listAncestors(url string) []string { return storeurl.ListAncestors(resolveRoot(url)) }
+
+func resolveRoot(url string) string {
 	if path, isDirectory := storeurl.GetDirectory(url); isDirectory {
 		if resolved, err := jobspec.ResolvePath(path); err == nil {
-			url = resolved
+			return resolved
 		}
 	}
-	return storeurl.ListAncestors(url)
+	return url
 }
 
 // checkAncestorOwner accepts a running job only if the coordinator knows that it encloses the destination, because the
@@ -342,7 +412,7 @@ func (c *claimant) checkAncestorOwner(ctx context.Context, url string) error {
 	if slices.Contains(c.listEnclosingJobIDs(), owner.JobID) {
 		return nil
 	}
-	return owner.DescribeConflict(strconv.Quote(strings.TrimSuffix(url, "/") + "/" + receipt.OwnerPath))
+	return owner.DescribeConflict(strconv.Quote(strings.TrimSuffix(url, "/") + "/" + owner.FormatPath()))
 }
 
 // mayHaveOwnerRecord reports whether url is a directory with an owner record, or with a metadata directory that denies
@@ -366,6 +436,10 @@ func (c *claimant) readAncestorOwner(ctx context.Context, url string) (*receipt.
 	}
 	defer ancestor.Close()
 	owner, err := receipt.ReadOwner(ctx, ancestor)
+	if owner.IsShared() {
+		prefix, _ := storeurl.CutLocation(url, resolveRoot(c.config.getLocation().GetUrl()))
+		return c.findEnclosingRange(ctx, ancestor, prefix)
+	}
 	if owner != nil && !c.isOwn(owner) {
 		// A record whose state cannot be read still counts.
 		if isEnded, _ := isReleased(ctx, ancestor, owner); isEnded {
@@ -379,6 +453,9 @@ func (c *claimant) readAncestorOwner(ctx context.Context, url string) (*receipt.
 // It also accepts a released claim, which cedes nothing.
 func (c *claimant) checkNestedOwner(ctx context.Context, owner *receipt.Owner, recordKey string,
 ) (isCeded bool, _ error) {
+	if owner.IsShared() {
+		return c.checkNestedRanges(ctx, strings.TrimSuffix(recordKey, "/"+receipt.OwnerPath))
+	}
 	if nested, err := c.openSubdirectory(ctx, strings.TrimSuffix(recordKey, "/"+receipt.OwnerPath)); err == nil {
 		defer nested.Close()
 		if isEnded, _ := isReleased(ctx, nested, owner); isEnded {
@@ -395,7 +472,7 @@ func (c *claimant) checkNestedOwner(ctx context.Context, owner *receipt.Owner, r
 func (d *Destination) resolveNestedOwner(ctx context.Context, owner *receipt.Owner, recordKey string,
 ) (isCeded bool, _ error) {
 	c := &d.writers.claimant
-	if !c.isStale(owner) || c.isOwn(owner) || d.tokens.getTopology().GetPass() > 1 {
+	if owner.IsShared() || !c.isStale(owner) || c.isOwn(owner) || d.tokens.getTopology().GetPass() > 1 {
 		return c.checkNestedOwner(ctx, owner, recordKey)
 	}
 	if d.config.Assignment.GetSpec().GetDryRun() {

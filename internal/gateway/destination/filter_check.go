@@ -22,6 +22,11 @@ func (c *claimant) checkListingAccess(ctx context.Context, target store.Metadata
 	reads.Go(func() { history, historyErr = receipt.ReadJobHistory(ctx, target) })
 	reads.Go(func() { ancestorErr = c.checkAncestorFilters(ctx) })
 	owner, err := c.readOwner(ctx, target, true)
+	if err == nil && owner == nil && !c.isWholeRoot() {
+		if owner, err = c.readRootOwner(ctx, target); err == nil && owner.IsShared() {
+			_, err = c.checkRangeClaims(ctx, target)
+		}
+	}
 	reads.Wait()
 	if err != nil || c.isOwn(owner) {
 		return owner, err

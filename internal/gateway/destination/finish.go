@@ -46,6 +46,8 @@ type finisher struct {
 	task   *wire.FinishTask
 	owner  *receipt.Owner
 	writer *scopedWriter
+	// completion is set once this pass has completed the job's range.
+	completion *receipt.Marker
 
 	scan  *scan.Task
 	state *wire.FinishState
@@ -59,6 +61,9 @@ func (f *finisher) runTask(ctx context.Context) (err error) {
 		return err
 	}
 	isCompleted := marker != nil && marker.JobID == f.config.JobID && marker.Pass == f.pass.GetNumber()
+	if isCompleted {
+		f.completion = marker
+	}
 	if isCompleted && f.task.GetComplete() && !f.scan.HasShard() {
 		if err := f.checkCompletedCopy(ctx, marker); err != nil {
 			return err
@@ -96,7 +101,7 @@ func (f *finisher) runTask(ctx context.Context) (err error) {
 	err = f.useWriter(ctx, func() error { return f.endClaim(ctx, completes) })
 	// A writer whose files were deleted along with the destination's objects also reports ErrFenced.
 	if errors.Is(err, store.ErrFenced) && f.task.GetComplete() {
-		if owner, readErr := receipt.ReadOwner(ctx, f.target); owner == nil && readErr == nil {
+		if owner, readErr := f.writers.readOwnRecord(ctx, f.target); owner == nil && readErr == nil {
 			return outcome.WithClass(outcome.StateLost, fmt.Errorf("%s was deleted: %w", receipt.OwnerPath, err))
 		}
 	}
@@ -107,12 +112,12 @@ func (f *finisher) runTask(ctx context.Context) (err error) {
 // only the cleanup of a store that does not answer within retry.Timeout.
 func (f *finisher) readMarker(ctx context.Context) (*receipt.Marker, error) {
 	if f.task.GetComplete() {
-		marker, _ := receipt.ReadMarker(ctx, f.target)
+		marker, _ := receipt.ReadCompletion(ctx, f.target, f.writers.origin)
 		return marker, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, retry.Timeout)
 	defer cancel()
-	marker, _ := receipt.ReadMarker(ctx, f.target)
+	marker, _ := receipt.ReadCompletion(ctx, f.target, f.writers.origin)
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		return nil, fmt.Errorf("%w: no answer for %v", store.ErrOutage, retry.Timeout)
 	}
@@ -127,7 +132,12 @@ func (f *finisher) checkCompletedCopy(ctx context.Context, marker *receipt.Marke
 			return err
 		}
 	}
-	table, err := receipt.OpenTable(ctx, f.target)
+	if !f.writers.isWholeRoot() { // Once the claim has ended, another job may merge the job's runs.
+		if owner, err := f.writers.readOwnRecord(ctx, f.target); owner == nil {
+			return err
+		}
+	}
+	table, err := receipt.OpenFileList(ctx, f.target)
 	if err != nil {
 		return err
 	}
@@ -155,12 +165,23 @@ func (f *finisher) claimDestination(ctx context.Context) error {
 // revokeWithoutClaim keeps the job's gateways from claiming the destination later.
 func (f *finisher) revokeWithoutClaim(ctx context.Context) error {
 	if f.task.GetReleaseOnly() {
-		return nil
+		return f.deleteRangeFlags(ctx)
 	}
 	if err := f.revokeScopes(ctx, scope.formatDataID); err != nil {
 		return err
 	}
-	return f.revokeScopes(ctx, scope.formatFinishID)
+	if err := f.revokeScopes(ctx, scope.formatFinishID); err != nil {
+		return err
+	}
+	return f.deleteRangeFlags(ctx)
+}
+
+// deleteRangeFlags removes what an interrupted claim or release has left.
+func (f *finisher) deleteRangeFlags(ctx context.Context) error {
+	if f.writers.isWholeRoot() {
+		return nil
+	}
+	return f.target.DeleteMetadata(ctx, receipt.FormatRangeDirectory(f.config.JobID))
 }
 
 func (f *finisher) revokeScopes(ctx context.Context, formatID func(scope) string) error {
@@ -213,7 +234,7 @@ func (f *finisher) endClaim(ctx context.Context, completes bool) (err error) {
 		if f.progress != nil || f.task.GetCheckOnly() {
 			return err
 		}
-	} else {
+	} else if f.writers.isWholeRoot() {
 		f.removeRecordedProbes(ctx)
 	}
 	if !completes && !f.task.GetReleaseOnly() {
@@ -222,21 +243,28 @@ func (f *finisher) endClaim(ctx context.Context, completes bool) (err error) {
 			f.config.Logger.Warn("the delivery record is left to a later job", "error", f.annotateError(err))
 		}
 	}
-	if f.task.GetKeepsClaim() {
-		return err
+	switch {
+	case err != nil:
+	case !f.writers.isWholeRoot():
+		err = f.endRangeClaim(ctx)
+	case !f.task.GetKeepsClaim():
+		err = f.deleteRootClaim(ctx)
 	}
-	if err == nil && (f.deletesObjects() || f.hasWithdrawnMarker.Load() || f.pass.GetNumber() > 1) {
-		err = f.target.DeleteMetadata(ctx, deletionsDirectory)
-	}
-	if err == nil {
-		err = f.target.DeleteMetadata(ctx, receipt.ExpectationDirectory)
-	}
-	if err == nil {
-		err = receipt.DeleteOwner(ctx, f.target)
-	}
-	if err != nil {
+	if err != nil || f.task.GetKeepsClaim() {
 		return err
 	}
 	// A delayed request of an earlier pass may still create its owner record, which must count as released too.
 	return getScope(f.owner).revokeThrough(ctx, f.target, scope.formatFinishID)
+}
+
+func (f *finisher) deleteRootClaim(ctx context.Context) error {
+	if f.deletesObjects() || f.hasWithdrawnMarker.Load() || f.pass.GetNumber() > 1 {
+		if err := f.target.DeleteMetadata(ctx, deletionsDirectory); err != nil {
+			return err
+		}
+	}
+	if err := f.target.DeleteMetadata(ctx, receipt.ExpectationDirectory); err != nil {
+		return err
+	}
+	return receipt.DeleteOwner(ctx, f.target)
 }

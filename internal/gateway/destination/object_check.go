@@ -91,7 +91,7 @@ func (f *finisher) buildObjectStep() *scan.Step {
 			if err != nil {
 				return nil, err
 			}
-			table, err := f.openTable(ctx)
+			table, err := f.openRangeTable(ctx)
 			if err != nil {
 				return nil, err
 			}
@@ -142,7 +142,7 @@ func (f *finisher) buildUnchangedStep() *scan.Step {
 			return names, err
 		},
 		Scan: func(ctx context.Context, slice *scan.Slice) error {
-			table, err := f.openTable(ctx)
+			table, err := f.openRangeTable(ctx)
 			if err != nil {
 				return err
 			}

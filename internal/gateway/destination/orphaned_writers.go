@@ -45,17 +45,32 @@ func (c *claimant) revokeOrphanedAncestorWriters(ctx context.Context, url string
 	return ctx.Err()
 }
 
-// listOpenScopes returns the scope IDs of the writers in target, other than those of sparedJobIDs.
+// listOpenScopes returns the scope IDs of the writers in target, other than those of sparedJobIDs and of the jobs
+// with a range claim. Such a job writes a flag before it opens a writer.
 func listOpenScopes(ctx context.Context, target store.Store, sparedJobIDs []string) ([]string, error) {
 	lister, isLister := target.(store.JobLister)
 	if !isLister {
 		return nil, nil
 	}
 	scopeIDs, err := lister.ListOpenJobs(ctx)
-	return slices.DeleteFunc(scopeIDs, func(scopeID string) bool {
-		jobID, _, _ := strings.Cut(scopeID, ".")
-		return slices.Contains(sparedJobIDs, jobID)
-	}), err
+	spareJob := func(sparedJobID string) {
+		scopeIDs = slices.DeleteFunc(scopeIDs,
+			func(scopeID string) bool { return strings.HasPrefix(scopeID+".", sparedJobID+".") })
+	}
+	for _, jobID := range sparedJobIDs {
+		spareJob(jobID)
+	}
+	if err != nil || len(scopeIDs) == 0 {
+		return scopeIDs, err
+	}
+	claims, err := receipt.ListRangeFlags(ctx, target)
+	if err != nil {
+		return nil, err
+	}
+	for _, claim := range claims {
+		spareJob(claim.JobID)
+	}
+	return scopeIDs, nil
 }
 
 func revokeScopeIDs(ctx context.Context, target store.Store, scopeIDs []string) error {

@@ -31,7 +31,9 @@ func (f *finisher) startCheck(ctx context.Context) error {
 	f.discardSnapshot()
 	var steps errgroup.Group
 	steps.Go(func() error {
-		f.removeRecordedProbes(ctx)
+		if f.writers.isWholeRoot() {
+			f.removeRecordedProbes(ctx)
+		}
 		return nil
 	})
 	// The checks that follow find the effect of a late request, once there can be no further one.
@@ -47,7 +49,7 @@ func (f *finisher) startCheck(ctx context.Context) error {
 	if key := string(f.task.GetSampleKey()); key != "" && !f.task.GetHasFailures() {
 		steps.Go(func() error { return f.requireObjects(ctx, f.target, key) })
 	}
-	table, err := f.openTable(ctx)
+	table, err := f.openRangeTable(ctx)
 	if err == nil {
 		err = f.getPassTotals().CheckRuns(table)
 	}
@@ -67,7 +69,7 @@ func (f *finisher) buildFileStep(isAffected bool) *scan.Step {
 			if f.task.GetTotal().GetObjects() == 0 || !isAffected && f.countReceipts() >= f.task.GetTotal().GetObjects() {
 				return nil, nil
 			}
-			table, err := f.openTable(ctx)
+			table, err := f.openRangeTable(ctx)
 			if err != nil {
 				return nil, err
 			}

@@ -27,6 +27,7 @@ func describeOrigin(config Config) receipt.Origin {
 		SourceID:    receipt.ComputeSourceID(spec.GetSource()),
 		SelectionID: selection.ComputeID(spec.GetSelection(), config.getLocation()),
 		Filters:     selection.DescribeFilters(spec, config.Index),
+		Directories: selection.FindDestinationRange(spec, config.Index),
 	}
 }
 
@@ -37,7 +38,7 @@ func (f *finisher) sealReceipts(ctx context.Context) error {
 	var steps errgroup.Group
 	steps.Go(func() error { return f.revokeScopes(ctx, scope.formatDataID) })
 	steps.Go(func() (err error) {
-		if err = receipt.DeleteMarker(ctx, f.writer); err == nil {
+		if err = announceChange(ctx, f.target, f.writer, f.owner); err == nil {
 			unfinished, err = receipt.ResolveUnfinished(ctx, f.target, f.writers.origin, f.task.GetHasDeferrals())
 		}
 		return err
@@ -45,13 +46,14 @@ func (f *finisher) sealReceipts(ctx context.Context) error {
 	if err := steps.Wait(); err != nil {
 		return err
 	}
-	if err := receipt.ResolveIntents(ctx, f.target, f.config.JobID, f.pass); errors.Is(err, receipt.ErrDeletionUndone) {
+	err := receipt.ResolveIntents(ctx, f.target, f.config.JobID, f.pass, f.owner.Directories)
+	if errors.Is(err, receipt.ErrDeletionUndone) {
 		return outcome.WithClass(outcome.StateLost, err)
 	} else if err != nil {
 		f.config.Logger.Warn("resolving intents failed; the next job repeats it", "error", f.annotateError(err))
 	}
 	// Each publication has a receipt now, unless an unfinished job has made it.
-	if f.policy.DeliversOnce && len(unfinished) == 0 {
+	if f.policy.DeliversOnce && len(unfinished) == 0 && f.writers.isWholeRoot() {
 		if err := f.target.DeleteMetadata(ctx, store.PublicationDirectory); err != nil {
 			return err
 		}
@@ -68,7 +70,12 @@ func (f *finisher) sealReceipts(ctx context.Context) error {
 	}
 	f.state.Record = table.NewRecordWriter(f.config.JobID).PlanBlocks(f.scan.GetSliceKeyCount(),
 		f.state.FileReceiptCount/max(f.state.PassFileCount, 1))
-	if f.state.Compaction, err = table.PlanCompaction(ctx, f.config.JobID, f.scan.GetSliceKeyCount()); err != nil {
+	if f.writers.isWholeRoot() {
+		f.state.Compaction, err = table.PlanCompaction(ctx, f.config.JobID, f.scan.GetSliceKeyCount())
+	} else {
+		f.state.Compaction, err = f.planRangeCompaction(ctx, table)
+	}
+	if err != nil {
 		f.warnOfCompactionFailure(err)
 	}
 	return nil
@@ -160,28 +167,49 @@ func (f *finisher) recordCompletion(ctx context.Context) error {
 	if deliveryErr != nil {
 		return deliveryErr
 	}
-	if err == nil && f.state.Compaction != nil {
-		err = table.FinishCompaction(ctx, f.state.Compaction)
-	}
 	if err == nil {
-		err = table.WriteIndex(ctx)
+		err = f.finishCompaction(ctx, table)
 	}
 	if err != nil {
 		f.warnOfCompactionFailure(err)
 	}
-	return receipt.WriteMarker(ctx, f.writer, receipt.Marker{
+	f.completion = &receipt.Marker{
 		Origin: origin, Pass: f.pass.GetNumber(),
 		Objects: f.task.GetTotal().GetObjects(), Bytes: units.Bytes(f.task.GetTotal().GetBytes()),
-		IsPartial: origin.SelectionID != "" || selection.IsPartial(f.config.Assignment.GetSpec().GetSelection()) ||
-			f.task.GetHasOmissions(), DeliversOnce: f.policy.DeliversOnce,
-		DeliveryDigest: delivery.Digest, ReceiptFileCounts: table.CountFiles(), Unfinished: unfinished,
-	})
+		IsPartial:    origin.SelectionID != "" || !f.writers.isWholeRoot() || f.task.GetHasOmissions(),
+		DeliversOnce: f.policy.DeliversOnce, DeliveryDigest: delivery.Digest, Unfinished: unfinished,
+	}
+	if f.completion.ReceiptFileCounts = table.CountJobFiles(origin.JobID); f.writers.isWholeRoot() {
+		f.completion.ReceiptFileCounts = table.CountFiles()
+	}
+	return receipt.WriteCompletion(ctx, f.writer, *f.completion)
+}
+
+// finishCompaction deletes the inputs of the job's merge, if any, and writes the index.
+func (f *finisher) finishCompaction(ctx context.Context, table *receipt.Table) error {
+	if !f.writers.isWholeRoot() {
+		return f.finishRangeCompaction(ctx, table)
+	}
+	if f.state.Compaction != nil {
+		if err := table.FinishCompaction(ctx, f.state.Compaction); err != nil {
+			return err
+		}
+	}
+	return table.WriteIndex(ctx)
 }
 
 // recordUnfinishedDelivery writes the record of an owner whose writers are revoked. A marker shows that the owner
 // has completed the destination, or has not written to it, also if it cannot be decoded.
 func recordUnfinishedDelivery(ctx context.Context, target store.Store, owner *receipt.Owner) error {
-	marker, err := receipt.ReadMarker(ctx, target)
+	if !owner.Directories.IsWholeRoot() { // The root's marker shows nothing about this owner.
+		_, err := target.ReadMetadata(ctx, buildFlag(owner, receipt.FlagWriting).FormatName())
+		if errors.Is(err, store.ErrNotFound) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	marker, err := receipt.ReadCompletion(ctx, target, owner.Origin)
 	if marker != nil || errors.Is(err, recordfile.ErrCorrupt) || errors.Is(err, recordfile.ErrVersion) {
 		return nil
 	} else if err != nil {

@@ -59,11 +59,14 @@ func (d *Destination) retireReceipts(ctx context.Context, target store.Store, pa
 		}
 		withdrawnVersions, isLocking := make([]store.Version, len(receipts)), make([]bool, len(receipts))
 		err = pipeline.VisitIndexes(ctx, len(receipts), retireConcurrency, func(ctx context.Context, i int) (err error) {
-			switch entry := &segment.Entries[i]; entry.Decisions[0].Action {
-			case decision.Restrict:
+			switch entry := &segment.Entries[i]; {
+			case entry.Decisions[0].Action == decision.Restrict:
 				receipts[i] = receipt.Receipt{} // The receipt stays as it is.
 				return r.restrictDirectories(ctx, entry)
-			case decision.Withdraw:
+			case !d.policy.Directories.ContainsKey(entry.Key):
+				receipts[i] = receipt.Receipt{}
+				return r.checkOutsideKey(entry, sentinels[entry.Key])
+			case entry.Decisions[0].Action == decision.Withdraw:
 				withdrawnVersions[i], isLocking[i], err = r.retireSentinel(entry, sentinels[entry.Key], &receipts[i])
 				return err
 			default:
@@ -183,7 +186,8 @@ func (r retirer) recordDeletions(
 }
 
 func (r retirer) deletesObject(planned decision.Decision, stored *receipt.Receipt) bool {
-	return planned.Action == decision.Delete && stored.Key != "" && !stored.State.IsTombstone() && !r.isLocked(stored.Key)
+	return planned.Action == decision.Delete && stored.Key != "" && r.policy.Directories.ContainsKey(stored.Key) &&
+		!stored.State.IsTombstone() && !r.isLocked(stored.Key)
 }
 
 // retireObject sets the state of stored, after any deletion that the state records.

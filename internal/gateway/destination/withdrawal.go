@@ -68,6 +68,16 @@ func (r retirer) retireSentinel(entry *manifest.Entry, facts decision.Facts, sto
 	return "", locksDirectory, nil
 }
 
+// checkOutsideKey fails the job if it would have to withdraw a sentinel outside its directories, which it does not own.
+func (r retirer) checkOutsideKey(entry *manifest.Entry, facts decision.Facts) error {
+	if planned := entry.Decisions[0]; planned.Action != decision.Withdraw || !facts.Copy.Exists() ||
+		decision.DecideWithdrawal(planned.Reason, facts, r.policy.Options) == decision.IgnoreSentinel {
+		return nil
+	}
+	return outcome.WithClass(outcome.Fatal, fmt.Errorf("the sentinel %q is above the job's directories, and would be "+
+		"visible while they change; copy all of %q instead", entry.Key, "/"+manifest.GetParentPrefix(entry.Key)))
+}
+
 // deleteSentinels deletes each of entries that has an element of versions, and makes its receipt a tombstone,
 // or sets its element of isRefused.
 // It first stores the receipts, so that a missing sentinel never counts as delivered once, and so that later jobs still

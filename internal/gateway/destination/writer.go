@@ -42,6 +42,8 @@ type writerProvider struct {
 // A scopedWriter is a writer with the preconditions that it has already met.
 type scopedWriter struct {
 	store.Writer
+	// owner is the record of the claim, unless the writer is a finisher's.
+	owner            *receipt.Owner
 	scopeID          string
 	isFenced         map[string]bool
 	hasDeletedMarker bool
@@ -128,7 +130,10 @@ func (p *writerProvider) prepareWrite(ctx context.Context) (*scopedWriter, error
 	defer p.mutex.Unlock()
 	err := p.prepareWriter(ctx, false)
 	if err == nil && !p.current.hasDeletedMarker {
-		err = receipt.DeleteMarker(ctx, p.current)
+		var target store.Store
+		if target, err = p.config.GetStore(); err == nil {
+			err = announceChange(ctx, target, p.current, p.current.owner)
+		}
 		p.current.hasDeletedMarker = err == nil
 	}
 	return p.current, err
@@ -156,7 +161,7 @@ func (p *writerProvider) prepareWriter(ctx context.Context, isListing bool) erro
 		if owner.FollowsLoss {
 			p.lostPass.Store(owner.Pass)
 		}
-		p.current = &scopedWriter{Writer: writer, scopeID: getScope(owner).formatDataID()}
+		p.current = &scopedWriter{Writer: writer, owner: owner, scopeID: getScope(owner).formatDataID()}
 		p.opened = append(p.opened, writer)
 	}
 	return p.current.fenceLostGateways(ctx, target, p.getTopology())
@@ -192,7 +197,7 @@ func (p *writerProvider) prepareListing(ctx context.Context, target store.Store)
 		return nil, p.checkNesting(ctx, target, false)
 	}
 	// The source gateway's checks for an enclosing job, and for an alias of the source, rely on the claim.
-	needsClaim := len(p.config.Assignment.GetEnclosingJobs()) > 0 ||
+	needsClaim := !p.isWholeRoot() || len(p.config.Assignment.GetEnclosingJobs()) > 0 ||
 		identity.MayAliasSource(p.config.Assignment.GetSpec(), p.config.getLocation())
 	if owner == nil && !needsClaim && isDestinationEmpty(ctx, target) {
 		return nil, nil

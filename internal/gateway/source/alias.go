@@ -9,6 +9,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/job/identity"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
+	"github.com/hopcopy/hopcopy/internal/job/selection"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 )
@@ -62,12 +63,14 @@ func checkFirstObject(ctx context.Context, source store.Store, destination compa
 // readOwnerThroughSource returns the owner of url, which is nested with the source, on the source's server.
 func (s *Source) readOwnerThroughSource(ctx context.Context, source store.Store, url string) (*receipt.Owner, error) {
 	sourceURL := s.config.Assignment.GetSpec().GetSource().GetUrl()
+	directories := selection.GetDirectories(s.config.Assignment.GetSpec().GetSelection())
+	name := receipt.FormatOwnerName(s.config.JobID, directories.IsWholeRoot())
 	if prefix, isInside := storeurl.CutLocation(sourceURL, url); isInside && prefix != "" {
-		record, err := source.Stat(ctx, prefix+receipt.OwnerPath)
+		record, err := source.Stat(ctx, prefix+store.MetadataDirectory+"/"+name)
 		if err != nil {
 			return nil, err
 		}
-		return receipt.ReadNestedOwner(ctx, source, record)
+		return receipt.ReadOwnerObject(ctx, source, record)
 	}
 	for _, ancestorURL := range storeurl.ListAncestors(sourceURL) {
 		if storeurl.IsSameLocation(ancestorURL, url) {
@@ -75,8 +78,8 @@ func (s *Source) readOwnerThroughSource(ctx context.Context, source store.Store,
 			if err != nil {
 				return nil, err
 			}
-			return receipt.ReadOwner(ctx, ancestor)
+			return receipt.ReadOwnerRecord(ctx, ancestor, name)
 		}
 	}
-	return receipt.ReadOwner(ctx, source)
+	return receipt.ReadOwnerRecord(ctx, source, name)
 }

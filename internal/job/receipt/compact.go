@@ -46,47 +46,62 @@ func (t *Table) PlanCompaction(ctx context.Context, jobID string, sliceKeyCount 
 	if end < 0 {
 		end = len(t.runs)
 	}
-	first := findFirstCandidate(t.runs[:end])
-	start := first + findFirstInput(t.runs[first:end])
-	runCount := end - first + min(first, 1) // The runs before first count as one.
-	if runCount < maxRunCount {
-		start = end
-	}
-	if start = min(start, findLeftoverInput(t.runs[:end])); start == end {
+	start := findFirstMergedRun(t.runs[:end])
+	if start == end {
 		return nil, nil
 	}
-	for _, input := range t.runs[start:end] {
+	plan, err := t.planMerge(ctx, t.runs[start:end], nil, sliceKeyCount)
+	if err != nil {
+		return nil, err
+	}
+	startUnixNanos, _, err := t.runs[end-1].parseName()
+	if expiry := time.Now().Add(-tombstoneLifetime).UnixNano(); start == 0 && startUnixNanos <= expiry {
+		plan.ExpiryUnixNanos = expiry
+	}
+	return plan, err
+}
+
+// findFirstMergedRun returns the index from which PlanCompaction merges runs, or len(runs).
+func findFirstMergedRun(runs []run) int {
+	first := findFirstCandidate(runs)
+	start := first + findFirstInput(runs[first:])
+	runCount := len(runs) - first + min(first, 1) // The runs before first count as one.
+	if runCount < maxRunCount {
+		start = len(runs)
+	}
+	return min(start, findLeftoverInput(runs))
+}
+
+// planMerge returns the plan for inputs, between which t has only runs of excludedJobIDs.
+func (t *Table) planMerge(ctx context.Context, inputs []run, excludedJobIDs []string, sliceKeyCount int64,
+) (*wire.CompactionPlan, error) {
+	for _, input := range inputs {
 		if err := t.ensureDelivery(ctx, input.parseJobID()); err != nil {
 			return nil, err
 		}
 	}
-	startUnixNanos, generation, err := t.runs[end-1].parseName()
+	oldest, newest := inputs[0], inputs[len(inputs)-1]
+	startUnixNanos, generation, err := newest.parseName()
 	if err != nil {
 		return nil, err
 	}
-	oldestStart := fileNamePattern.FindStringSubmatch(t.runs[start].files[0].name)[1]
-	plan := &wire.CompactionPlan{
-		FirstDirectory: t.runs[start].directory, LastDirectory: t.runs[end-1].directory,
-		OutputDirectory: formatRunDirectory(startUnixNanos, generation+1, mergedLabel+"."+oldestStart+"."+rand.Text()),
-	}
-	plan.Blocks = t.SelectInputs(plan).planBlocks(sliceKeyCount, recordfile.MaxRecords)
-	if expiry := time.Now().Add(-tombstoneLifetime).UnixNano(); start == 0 && startUnixNanos <= expiry {
-		plan.ExpiryUnixNanos = expiry
-	}
-	return plan, nil
+	label := mergedLabel + "." + oldest.parseStart() + "." + rand.Text()
+	return &wire.CompactionPlan{
+		FirstDirectory: oldest.directory, LastDirectory: newest.directory, ExcludedJobIds: excludedJobIDs,
+		OutputDirectory: formatRunDirectory(startUnixNanos, generation+1, label),
+		Blocks:          t.replaceRuns(inputs).planBlocks(sliceKeyCount, recordfile.MaxRecords),
+	}, nil
 }
 
 // isInput compares directories as prefixes, which is the order of the runs.
 func (r run) isInput(plan *wire.CompactionPlan) bool {
-	return r.directory+"/" >= plan.GetFirstDirectory()+"/" && r.directory+"/" <= plan.GetLastDirectory()+"/"
+	return r.directory+"/" >= plan.GetFirstDirectory()+"/" && r.directory+"/" <= plan.GetLastDirectory()+"/" &&
+		!slices.Contains(plan.GetExcludedJobIds(), r.parseJobID())
 }
 
 // SelectInputs returns the runs that plan merges.
 func (t *Table) SelectInputs(plan *wire.CompactionPlan) *Table {
-	return &Table{
-		destination: t.destination, handleLoss: t.handleLoss,
-		runs: slices.DeleteFunc(slices.Clone(t.runs), func(r run) bool { return !r.isInput(plan) }),
-	}
+	return t.replaceRuns(slices.DeleteFunc(slices.Clone(t.runs), func(r run) bool { return !r.isInput(plan) }))
 }
 
 // CompactSlice writes the output of plan for slice, and returns the number of its files. An input that

@@ -37,9 +37,32 @@ type Marker struct {
 
 // WriteMarker stores the completion marker. It is the last file that a job writes.
 func WriteMarker(ctx context.Context, writer store.MetadataWriter, marker Marker) error {
+	return writeMarker(ctx, writer, markerName, marker)
+}
+
+func writeMarker(ctx context.Context, writer store.MetadataWriter, name string, marker Marker) error {
 	marker.FormatVersion = documentVersion
 	marker.CompletionTime = time.Now().UTC()
-	return writeDocument(ctx, writer.WriteRevocableMetadata, markerName, marker)
+	return writeDocument(ctx, writer.WriteRevocableMetadata, name, marker)
+}
+
+// FormatCompletionName returns the metadata name of the Marker which states that the job of origin is complete. That of a
+// job for some directories is in its delivery record, and has the file counts of only its own runs.
+func FormatCompletionName(origin Origin) string {
+	if origin.Directories.IsWholeRoot() {
+		return markerName
+	}
+	return formatDeliveryDirectory(origin.JobID) + "/" + markerName
+}
+
+// WriteCompletion is WriteMarker for the name that FormatCompletionName returns.
+func WriteCompletion(ctx context.Context, writer store.MetadataWriter, marker Marker) error {
+	return writeMarker(ctx, writer, FormatCompletionName(marker.Origin), marker)
+}
+
+// ReadCompletion is ReadMarker for the name that FormatCompletionName returns.
+func ReadCompletion(ctx context.Context, destination store.Metadata, origin Origin) (*Marker, error) {
+	return readDocument[Marker](ctx, destination, FormatCompletionName(origin))
 }
 
 // ReadMarker returns the completion marker, or nil if there is none.

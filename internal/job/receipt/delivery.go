@@ -42,6 +42,8 @@ type Origin struct {
 	SourceID SourceID `json:"source_id,omitempty"`
 	// SelectionID is a hash of the rules and the file list that apply to the destination, or empty if there are none.
 	SelectionID string `json:"selection_id,omitempty"`
+	// Directories is the job's range, without the directories that the destination's filter excludes.
+	Directories selection.Directories `json:"directories,omitzero"`
 	// Filters is nil in the documents of release b480bf6a and earlier ones.
 	Filters *selection.Filters `json:"filters,omitempty"`
 }
@@ -216,31 +218,46 @@ func ListUnfinished(ctx context.Context, destination store.Metadata) (deliveries
 }
 
 // ResolveUnfinished clears the unfinished deliveries that the completed job covers, and returns the others. A job with
-// hasDeferrals covers none, because a deferred key may hold a write of theirs that has no receipt.
+// hasDeferrals covers none, because a deferred key may hold a write of theirs that has no receipt. It removes the job's
+// directories from those that it covers in part.
 func ResolveUnfinished(
 	ctx context.Context, destination store.Metadata, completed Origin, hasDeferrals bool,
 ) (remaining []Origin, err error) {
 	deliveries, err := ListUnfinished(ctx, destination)
-	for _, delivery := range deliveries {
+	for i := 0; i < len(deliveries) && err == nil; i++ {
+		delivery, name := &deliveries[i], unfinishedDirectory+"/"+deliveries[i].JobID
 		coversSelection := completed.SelectionID == "" || completed.SelectionID == delivery.SelectionID
-		if delivery.SourceID != completed.SourceID || !coversSelection || hasDeferrals {
-			remaining = append(remaining, delivery.Origin)
-		} else if err := destination.DeleteMetadata(ctx, unfinishedDirectory+"/"+delivery.JobID); err != nil {
-			return nil, err
+		coversKeys := delivery.SourceID == completed.SourceID && coversSelection && !hasDeferrals
+		uncovered := slices.DeleteFunc(slices.Clone(delivery.Directories), completed.Directories.ContainsKey)
+		if coversKeys && (completed.Directories.IsWholeRoot() || !uncovered.IsWholeRoot() && len(uncovered) == 0) {
+			err = destination.DeleteMetadata(ctx, name)
+			continue
 		}
+		if coversKeys && len(uncovered) < len(delivery.Directories) {
+			delivery.Directories = uncovered
+			err = writeDocument(ctx, destination.WriteMetadata, name, delivery)
+		}
+		remaining = append(remaining, delivery.Origin)
 	}
 	return remaining, err
 }
 
-// ListUnfinishedWriters returns the jobs that have ended unfinished, and the one that owns the destination, whose EndTime
+// ListUnfinishedWriters returns the jobs that have ended unfinished, and those that own the destination, whose EndTime
 // is zero. They may have written objects without receipts.
 func ListUnfinishedWriters(ctx context.Context, destination store.Metadata) ([]Delivery, error) {
 	writers, err := ListUnfinished(ctx, destination)
 	owner, ownerErr := readDocument[Owner](ctx, destination, ownerName)
-	if owner != nil {
-		writers = append(writers, Delivery{Origin: owner.Origin, StartTime: owner.ClaimTime})
-	} else if errors.Is(ownerErr, store.ErrOutage) {
+	claims := []RangeClaim{{Owner: owner}}
+	if owner.IsShared() {
+		claims, ownerErr = ListRangeClaims(ctx, destination)
+	}
+	if errors.Is(ownerErr, store.ErrOutage) {
 		return nil, ownerErr
+	}
+	for _, claim := range claims {
+		if claim.Owner != nil {
+			writers = append(writers, Delivery{Origin: claim.Owner.Origin, StartTime: claim.Owner.ClaimTime})
+		}
 	}
 	return writers, cmp.Or(err, ctx.Err())
 }

@@ -13,6 +13,9 @@ import (
 // documentVersion is the format version of the JSON documents: the owner record and the completion marker.
 const documentVersion = 1
 
+// sharedOwnerVersion is that of the owner record of a root that jobs share by range. Earlier builds refuse it.
+const sharedOwnerVersion = 2
+
 // readDocument returns the JSON document with the given name, or nil if there is none.
 func readDocument[T any](ctx context.Context, destination store.Metadata, name string) (*T, error) {
 	content, err := destination.ReadMetadata(ctx, name)
@@ -34,7 +37,8 @@ func decodeDocument(content []byte, document any) error {
 		FormatVersion int `json:"format_version"`
 	}
 	err := json.Unmarshal(content, &header)
-	if err == nil && header.FormatVersion != documentVersion {
+	_, isOwner := document.(*Owner)
+	if err == nil && header.FormatVersion != documentVersion && (!isOwner || header.FormatVersion != sharedOwnerVersion) {
 		return fmt.Errorf("%w %d, expected %d", recordfile.ErrVersion, header.FormatVersion, documentVersion)
 	}
 	if err := json.Unmarshal(content, document); err != nil {

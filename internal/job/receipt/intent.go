@@ -17,6 +17,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/base/recordfile"
+	"github.com/hopcopy/hopcopy/internal/job/selection"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
@@ -64,34 +65,40 @@ func readUnconfirmed(destination store.Metadata, isSelected func(name string) bo
 // the intents, except for the files that are the only record of an object.
 // The owner calls it once completedPass has verified all objects and all writers are fenced.
 // It returns ErrDeletionUndone, after it has stored the receipt, if such content has replaced a copy that jobID deleted.
-func ResolveIntents(ctx context.Context, destination store.Store, jobID string, completedPass *wire.Pass) error {
-	hasFiles := false
+// A job for some directories rewrites only its own receipts, because other jobs may be reading or merging the other files.
+// It keeps each intent file that needs another rewrite, or has a key outside directories.
+func ResolveIntents(ctx context.Context, destination store.Store, jobID string, completedPass *wire.Pass,
+	directories selection.Directories,
+) error {
+	resolver := intentResolver{destination: destination, jobID: jobID, directories: directories, isKeptByName: map[string]bool{}}
+	var names []string
 	// Every intent of completedPass has a receipt, so its files need not be read.
 	completedPrefix := formatIntentPrefix(completedPass.GetStartUnixNanos(), jobID)
 	files := readUnconfirmed(destination, func(name string) bool {
-		hasFiles = true
+		names = append(names, name)
 		return intentNamePattern.MatchString(name) && !strings.HasPrefix(name, completedPrefix)
 	})
-	var table *Table
-	isKeptByName := map[string]bool{}
 	batches := pipeline.Batch(files, recordfile.MaxRecords, recordfile.MaxRecords,
 		func(file fileContent) int { return len(file.receipts) })
-	err := batches(ctx, func(batch []fileContent) (err error) {
-		if table == nil {
-			if table, err = OpenTable(ctx, destination); err != nil {
-				return err
-			}
-		}
-		return resolveFiles(ctx, destination, jobID, table, batch, isKeptByName)
-	})
-	if err != nil || !hasFiles {
+	err := batches(ctx, func(batch []fileContent) error { return resolver.resolveFiles(ctx, batch) })
+	if err != nil || len(names) == 0 {
 		return err
 	}
-	if len(isKeptByName) == 0 {
+	if len(resolver.isKeptByName) == 0 && directories.IsWholeRoot() {
 		return destination.DeleteMetadata(ctx, unconfirmedDirectory)
 	}
-	names := listNames(destination, unconfirmedDirectory, func(name string) bool { return !isKeptByName[name] })
-	return pipeline.RunEach(ctx, names, checkConcurrency, destination.DeleteMetadata)
+	names = slices.DeleteFunc(names, func(name string) bool { return resolver.isKeptByName[name] })
+	return deleteFiles(ctx, destination, names)
+}
+
+// An intentResolver holds the state of ResolveIntents.
+type intentResolver struct {
+	destination store.Store
+	jobID       string
+	directories selection.Directories
+	// table is nil before the first intent in directories.
+	table        *Table
+	isKeptByName map[string]bool
 }
 
 // findOnlyRecords adds to isKeptByName the file of each of intents, whose keys have no receipt, that has the size and kind
@@ -116,13 +123,24 @@ func findOnlyRecords(ctx context.Context, destination store.Store, intents []loc
 	return err
 }
 
-func resolveFiles(ctx context.Context, destination store.Store, jobID string, table *Table, files []fileContent,
-	isKeptByName map[string]bool,
-) error {
+func (r *intentResolver) resolveFiles(ctx context.Context, files []fileContent) (err error) {
+	destination, isKeptByName := r.destination, r.isKeptByName
 	var intents []locatedReceipt
 	for _, file := range files {
 		for i := range file.receipts {
-			intents = append(intents, locatedReceipt{&file.receipts[i], file.name})
+			if r.directories.ContainsKey(file.receipts[i].Key) {
+				intents = append(intents, locatedReceipt{&file.receipts[i], file.name})
+			} else {
+				isKeptByName[file.name] = true
+			}
+		}
+	}
+	if len(intents) == 0 {
+		return nil
+	}
+	if r.table == nil {
+		if r.table, err = OpenTable(ctx, destination); err != nil {
+			return err
 		}
 	}
 	slices.SortFunc(intents, func(a, b locatedReceipt) int { return strings.Compare(a.Key, b.Key) })
@@ -130,11 +148,15 @@ func resolveFiles(ctx context.Context, destination store.Store, jobID string, ta
 	for i := range intents {
 		keys[i] = intents[i].Key
 	}
-	inForce, err := table.locateMatches(ctx, keys, matchAny)
+	inForce, err := r.table.locateMatches(ctx, keys, matchAny)
 	if err != nil {
 		return err
 	}
-	var candidates []replacement
+	type pendingIntent struct {
+		replacement
+		fileName string
+	}
+	var candidates []pendingIntent
 	var unreceipted []locatedReceipt
 	for i, intent := range intents {
 		if inForce[i].Receipt == nil {
@@ -144,7 +166,7 @@ func resolveFiles(ctx context.Context, destination store.Store, jobID string, ta
 			if inForce[i].State == StateRemovedAtSource {
 				updated.State = StateRemovedAtSource
 			}
-			candidates = append(candidates, replacement{inForce[i], updated})
+			candidates = append(candidates, pendingIntent{replacement{inForce[i], updated}, intent.fileName})
 		}
 	}
 	if err := findOnlyRecords(ctx, destination, unreceipted, isKeptByName); err != nil {
@@ -152,25 +174,24 @@ func resolveFiles(ctx context.Context, destination store.Store, jobID string, ta
 	}
 	rewriter := newRewriter(destination)
 	var undoneErr error
-	err = pipeline.Map(
-		pipeline.StreamSlice(candidates),
-		checkConcurrency,
-		func(ctx context.Context, candidate replacement) (_ replacement, err error) {
-			candidate.updated.DestinationVersion, err = findPublishedVersion(ctx, destination, candidate)
-			return candidate, err
-		},
-	)(
-		ctx,
-		func(candidate replacement) error {
-			if candidate.updated.DestinationVersion != "" {
-				if stored := candidate.stored; stored.State == StateDeleted && strings.Contains(stored.fileName, "-"+jobID+".") {
-					undoneErr = fmt.Errorf("%w: %q", ErrDeletionUndone, stored.Key)
-				}
-				rewriter.addReplacement(ctx, candidate)
+	findVersion := func(ctx context.Context, candidate pendingIntent) (_ pendingIntent, err error) {
+		candidate.updated.DestinationVersion, err = findPublishedVersion(ctx, destination, candidate.replacement)
+		return candidate, err
+	}
+	err = pipeline.Map(pipeline.StreamSlice(candidates), checkConcurrency, findVersion)(ctx, func(candidate pendingIntent) error {
+		isOwn := strings.Contains(candidate.stored.fileName, "-"+r.jobID+".")
+		switch {
+		case candidate.updated.DestinationVersion == "":
+		case !isOwn && !r.directories.IsWholeRoot():
+			isKeptByName[candidate.fileName] = true
+		default:
+			if isOwn && candidate.stored.State == StateDeleted {
+				undoneErr = fmt.Errorf("%w: %q", ErrDeletionUndone, candidate.stored.Key)
 			}
-			return nil
-		},
-	)
+			rewriter.addReplacement(ctx, candidate.replacement)
+		}
+		return nil
+	})
 	rewriter.flushPending(ctx)
 	return cmp.Or(errors.Join(err, rewriter.err), undoneErr)
 }

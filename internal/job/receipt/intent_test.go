@@ -58,7 +58,7 @@ func TestVerifyAcceptsOnlyPublishedPendingIntents(t *testing.T) {
 	_, outcomes := runVerify(t, destination)
 	require.Equal(t, expected, outcomes)
 
-	require.NoError(t, ResolveIntents(t.Context(), destination, "job", newFileID(4, 0).Pass))
+	require.NoError(t, ResolveIntents(t.Context(), destination, "job", newFileID(4, 0).Pass, nil))
 	require.Empty(t, destination.GetMetadataNames(unconfirmedDirectory))
 	_, outcomes = runVerify(t, destination)
 	require.Equal(t, expected, outcomes)
@@ -76,7 +76,7 @@ func TestIntentOfAnotherJobWithTheSameStartIsResolved(t *testing.T) {
 	intents[0].JobID = "canceled"
 	require.NoError(t, openIntentLog(t, destination).AppendIntents(pass.GetStartUnixNanos(), intents...)(t.Context()))
 	destination.PutObject("key", "second")
-	require.NoError(t, ResolveIntents(t.Context(), destination, "completed", pass))
+	require.NoError(t, ResolveIntents(t.Context(), destination, "completed", pass, nil))
 	_, outcomes := runVerify(t, destination)
 	require.Equal(t, []string{"key verified"}, outcomes)
 }
@@ -127,7 +127,7 @@ func TestIntentsSurviveAFailedResolutionAndCompaction(t *testing.T) {
 			}
 			return nil
 		}
-		require.ErrorIs(t, ResolveIntents(t.Context(), destination, "job", pass), store.ErrUnavailable, failingMethod)
+		require.ErrorIs(t, ResolveIntents(t.Context(), destination, "job", pass, nil), store.ErrUnavailable, failingMethod)
 	}
 	destination.Intercept = nil
 	require.NoError(t, compactRuns(t, destination, "next"))

@@ -35,6 +35,17 @@ func ReadJobHistory(ctx context.Context, destination store.Metadata) (history Jo
 	return history, err
 }
 
+// HasMarker reports whether the destination has a valid completion marker.
+func (h JobHistory) HasMarker() bool { return h.marker != nil }
+
+// ListUnfinishedOrigins returns the jobs of the unfinished deliveries.
+func (h JobHistory) ListUnfinishedOrigins() (origins []Origin) {
+	for _, delivery := range h.unfinished {
+		origins = append(origins, delivery.Origin)
+	}
+	return origins
+}
+
 // FindLastJob returns the last job that wrote to the destination, whose owner may be nil. A job deletes the marker
 // before its first write, and its owner record remains until it has a marker or an unfinished delivery.
 func (h JobHistory) FindLastJob(owner *Owner) selection.LastJob {

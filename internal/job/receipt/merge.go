@@ -41,7 +41,11 @@ func (t *Table) mergeRange(keys store.KeyRange, prefetchCount int) pipeline.Stre
 		if err != nil {
 			return err
 		}
-		return selected.mergeFiles(keys, prefetchCount)(ctx, emit)
+		receipts := selected.mergeFiles(keys, prefetchCount)
+		if !t.directories.IsWholeRoot() {
+			receipts = filterReceipts(receipts, func(r *Receipt) bool { return t.directories.ContainsKey(r.Key) })
+		}
+		return receipts(ctx, emit)
 	}
 }
 

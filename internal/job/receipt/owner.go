@@ -18,14 +18,15 @@ const (
 	ownerName = "owner.json"
 	// OwnerPath is the owner record, relative to the root. It exists while a job is unfinished.
 	OwnerPath = store.MetadataDirectory + "/" + ownerName
-	// maxOwnerBytes bounds what ReadNestedOwner reads.
-	maxOwnerBytes = 64 * units.KiB
+	// maxOwnerBytes bounds what ReadOwnerObject reads.
+	maxOwnerBytes = 512 * units.KiB
 )
 
 // ErrOwned means that another unfinished job owns the destination. The error's text tells the user what to do.
 var ErrOwned = errors.New("the destination belongs to another unfinished job")
 
-// Owner is the record of the job that owns a destination and all directories below it.
+// Owner is the record of the job that owns a destination and all directories below it, or its Directories there.
+// While there are records of the second kind, the root has a shared record, which names no job.
 type Owner struct {
 	FormatVersion int `json:"format_version"`
 	Origin
@@ -41,6 +42,35 @@ type Owner struct {
 	EnclosingJobIDs []string `json:"enclosing_job_ids,omitempty"`
 }
 
+// IsShared reports whether the record stands for the claims of ListRangeClaims.
+func (o *Owner) IsShared() bool { return o != nil && o.FormatVersion == sharedOwnerVersion }
+
+// BuildSharedRecord returns the shared record that the job of o writes. Its content differs from every earlier one.
+func (o *Owner) BuildSharedRecord() Owner {
+	return Owner{
+		FormatVersion: sharedOwnerVersion, Origin: Origin{SelectionID: o.SelectionID, Filters: o.Filters},
+		ClusterID: o.ClusterID, ClaimTime: time.Now().UTC(),
+	}
+}
+
+// FormatOwnerName returns the metadata name of the owner record of jobID.
+func FormatOwnerName(jobID string, isWholeRoot bool) string {
+	if isWholeRoot {
+		return ownerName
+	}
+	return FormatRangeDirectory(jobID) + "/" + ownerName
+}
+
+func (o *Owner) formatName() string { return FormatOwnerName(o.JobID, o.Directories.IsWholeRoot()) }
+
+// FormatPath returns the file or directory that holds the claim, relative to the root.
+func (o *Owner) FormatPath() string {
+	if o.Directories.IsWholeRoot() {
+		return OwnerPath
+	}
+	return store.MetadataDirectory + "/" + FormatRangeDirectory(o.JobID)
+}
+
 // DescribeConflict returns the ErrOwned of a job that needs what the record at path protects.
 func (o *Owner) DescribeConflict(path string) error {
 	return fmt.Errorf("%w: job %q claimed it at %s; finish that job with `hopcopy job resume` or end it with "+
@@ -53,9 +83,14 @@ const maxOwnerReadCount = 5
 
 // ReadOwner returns the owner record, or nil if there is none. A record that cannot be decoded is ErrOwned.
 func ReadOwner(ctx context.Context, destination store.Metadata) (*Owner, error) {
+	return ReadOwnerRecord(ctx, destination, ownerName)
+}
+
+// ReadOwnerRecord is ReadOwner for a result of FormatOwnerName.
+func ReadOwnerRecord(ctx context.Context, destination store.Metadata, name string) (*Owner, error) {
 	// If a server has stored a damaged write, the gateway that claims the destination is about to replace it.
 	owner, err := backoff.Retry(ctx, func() (*Owner, error) {
-		owner, err := readDocument[Owner](ctx, destination, ownerName)
+		owner, err := readDocument[Owner](ctx, destination, name)
 		if !errors.Is(err, recordfile.ErrCorrupt) {
 			err = backoff.Permanent(err)
 		}
@@ -69,7 +104,15 @@ func ReadOwner(ctx context.Context, destination store.Metadata) (*Owner, error) 
 
 // ReadNestedOwner returns the owner of a subdirectory if the listed object is its record, and otherwise nil.
 func ReadNestedOwner(ctx context.Context, destination store.Store, object store.Object) (*Owner, error) {
-	if !strings.HasSuffix(object.Key, "/"+OwnerPath) || object.Size > maxOwnerBytes {
+	if !strings.HasSuffix(object.Key, "/"+OwnerPath) {
+		return nil, nil
+	}
+	return ReadOwnerObject(ctx, destination, object)
+}
+
+// ReadOwnerObject returns the content of object if that is a valid owner record, and otherwise nil.
+func ReadOwnerObject(ctx context.Context, destination store.Store, object store.Object) (*Owner, error) {
+	if object.Size > maxOwnerBytes {
 		return nil, nil
 	}
 	content := make([]byte, object.Size)
@@ -86,22 +129,25 @@ func ReadNestedOwner(ctx context.Context, destination store.Store, object store.
 
 // WriteOwner stores the record.
 func WriteOwner(ctx context.Context, write WriteFunc, owner Owner) error {
-	owner.FormatVersion = documentVersion
-	return writeDocument(ctx, write, ownerName, owner)
+	if !owner.IsShared() {
+		owner.FormatVersion = documentVersion
+	}
+	return writeDocument(ctx, write, owner.formatName(), owner)
 }
 
 // ReplaceOwner stores owner if the record is still previous, and otherwise returns store.ErrChanged.
 func ReplaceOwner(ctx context.Context, replacer store.MetadataReplacer, previous *Owner, owner Owner) error {
 	isPrevious := func(content []byte) bool {
 		var current Owner
-		return decodeDocument(content, &current) == nil && current.JobID == previous.JobID && current.Pass == previous.Pass
+		return decodeDocument(content, &current) == nil && current.JobID == previous.JobID &&
+			current.Pass == previous.Pass && (!previous.IsShared() || current.ClaimTime.Equal(previous.ClaimTime))
 	}
 	return WriteOwner(ctx, func(ctx context.Context, name string, content []byte) error {
 		return replacer.ReplaceMetadata(ctx, name, isPrevious, content)
 	}, owner)
 }
 
-// DeleteOwner deletes the owner record.
+// DeleteOwner deletes the root's owner record.
 func DeleteOwner(ctx context.Context, destination store.Metadata) error {
 	return destination.DeleteMetadata(ctx, ownerName)
 }

@@ -31,7 +31,7 @@ func (t *Table) selectRange(ctx context.Context, keys store.KeyRange) (*Table, e
 		return nil, err
 	}
 	runs = slices.DeleteFunc(runs, func(r run) bool { return len(r.files) == 0 })
-	return &Table{destination: t.destination, handleLoss: t.handleLoss, runs: runs}, nil
+	return t.replaceRuns(runs), nil
 }
 
 // selectFiles searches all files of r for both bounds, so that each search repeats the first probes of the earlier ones.

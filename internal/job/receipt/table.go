@@ -14,6 +14,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/base/recordfile"
+	"github.com/hopcopy/hopcopy/internal/job/selection"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
@@ -32,6 +33,8 @@ type Table struct {
 	retired    retiredKeys
 	// keysPerByte is what each byte of an object adds to the work of its key in a scan.
 	keysPerByte float64
+	// directories is the range to which SelectDirectories has restricted iterations.
+	directories selection.Directories
 }
 
 // run is a sequence of files with ascending keys.
@@ -65,7 +68,7 @@ type tableFile struct {
 
 // OpenTable lists the receipt files of a destination. The table treats a missing or corrupt file as empty.
 func OpenTable(ctx context.Context, destination store.Metadata) (*Table, error) {
-	table, err := openFiles(ctx, destination, ListFiles(destination))
+	table, err := OpenFileList(ctx, destination)
 	if err == nil {
 		err = table.loadIndex(ctx)
 	}
@@ -73,6 +76,11 @@ func OpenTable(ctx context.Context, destination store.Metadata) (*Table, error) 
 		return nil, err
 	}
 	return table, nil
+}
+
+// OpenFileList is OpenTable that reads no file, for a caller that needs only their names.
+func OpenFileList(ctx context.Context, destination store.Metadata) (*Table, error) {
+	return openFiles(ctx, destination, ListFiles(destination))
 }
 
 // openFiles returns a table with one run for each directory of the listings, of which the last is the newest.
@@ -103,6 +111,11 @@ func (t *Table) BindStore(destination store.Metadata) *Table {
 	return &bound
 }
 
+// replaceRuns returns a table of runs in the store of t.
+func (t *Table) replaceRuns(runs []run) *Table {
+	return &Table{destination: t.destination, handleLoss: t.handleLoss, runs: runs}
+}
+
 // selectJob returns a table of the runs that jobID wrote, as far as they are not merged.
 func (t *Table) selectJob(jobID string) *Table {
 	selected := *t
@@ -112,7 +125,7 @@ func (t *Table) selectJob(jobID string) *Table {
 
 // HasDeliveries reports whether destination has a run of jobID with other receipts than changes of state.
 func HasDeliveries(ctx context.Context, destination store.Metadata, jobID string) (bool, error) {
-	table, err := openFiles(ctx, destination, ListFiles(destination))
+	table, err := OpenFileList(ctx, destination)
 	return err == nil &&
 		slices.ContainsFunc(table.selectJob(jobID).runs, func(r run) bool { return !r.isRetirement() }), err
 }
@@ -128,6 +141,9 @@ func (t *Table) CountFiles() map[string]int {
 
 // parseJobID returns the job that wrote the run, or mergedLabel.
 func (r run) parseJobID() string { return fileNamePattern.FindStringSubmatch(r.files[0].name)[3] }
+
+// parseStart returns the run's start time as digits of a fixed length.
+func (r run) parseStart() string { return fileNamePattern.FindStringSubmatch(r.files[0].name)[1] }
 
 // GetNewestStart returns the start time of the newest run in Unix nanoseconds, or zero if there is none.
 func (t *Table) GetNewestStart() (int64, error) {

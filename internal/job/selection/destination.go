@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -99,4 +100,16 @@ func ValidateFilter(rules []*hopcopyv1.FilterRule) error {
 		return fmt.Errorf("its rules have %d bytes, expected at most %d", size, maxFilterBytes)
 	}
 	return Validate(&hopcopyv1.Selection{Rules: rules})
+}
+
+// FindDestinationRange returns the job's directories without those that the filter of a destination excludes, whose
+// names its partner must not see. spec is valid.
+func FindDestinationRange(spec *hopcopyv1.JobSpec, destinationIndex int) Directories {
+	directories := GetDirectories(spec.GetSelection())
+	if directories.IsWholeRoot() {
+		return nil
+	}
+	matcher, err := CompileDestination(spec.GetDestinations()[destinationIndex])
+	return slices.DeleteFunc(slices.Clone(directories),
+		func(prefix string) bool { return err == nil && !matcher.IsIncluded(prefix, true) })
 }

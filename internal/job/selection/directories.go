@@ -78,6 +78,9 @@ func (d Directories) AddPrefix(prefix string) Directories {
 	return converted
 }
 
+// FindDirectoryEnd returns the first string that follows all keys below prefix, which ends in "/".
+func FindDirectoryEnd(prefix string) string { return strings.TrimSuffix(prefix, "/") + "0" }
+
 // restrictPrefixes returns the intersection of prefixes with the range.
 func (d Directories) restrictPrefixes(prefixes prefixSet) prefixSet {
 	if d == nil {

@@ -248,7 +248,12 @@ func (t *MatchCounter) checkCounts(counts []int64) error {
 	if err := t.checkGlobs(counts); err != nil {
 		return err
 	}
-	if IsPartial(t.selection) && counts[selectedCounter] == 0 {
+	// The rules may leave nothing of one directory. Without rules, such a directory does not exist.
+	switch hasDirectories := len(t.selection.GetDirectories()) > 0; {
+	case counts[selectedCounter] > 0:
+	case hasDirectories && !hasKeyFilter(t.selection):
+		return errors.New("the source has none of the job's directories; check --directory")
+	case !hasDirectories && hasKeyFilter(t.selection):
 		return errors.New("no key of the source is selected; check --include, --exclude and --files-from")
 	}
 	if list := t.selection.GetChecksumList(); list != nil && counts[checkedCounter] == 0 {
