@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/client"
+	"github.com/hopcopy/hopcopy/internal/job/selection"
 	"github.com/hopcopy/hopcopy/internal/job/selection/keylist"
 )
 
@@ -43,6 +45,11 @@ func addSelectionFlags(command *cobra.Command) *selectionFlags {
 	flags.Func("include", "copy the keys that match this `glob` (repeatable; the first matching rule applies)",
 		appendRule(false))
 	flags.Func("exclude", "skip the keys and directories that match this `glob` (repeatable)", appendRule(true))
+	flags.Func("directory", "copy only this `directory` of the source, beside the jobs for other ones (repeatable)",
+		func(path string) error {
+			f.selection.Directories = selection.NewDirectories(append(f.selection.Directories, strings.TrimPrefix(path, "./"))...)
+			return nil
+		})
 	flags.Func("files-from",
 		"copy only the keys in this newline- or NUL-separated `file` (- for stdin)", setPath(&f.fileListPath))
 	flags.Func("checksums",

@@ -121,7 +121,7 @@ func (c *Commands) createJob(spec *hopcopyv1.JobSpec) *job {
 		JobKey: c.cluster.ids.generateBytes(jobKeySize),
 		Job: &hopcopyv1.Job{
 			Id: c.cluster.ids.generateID("job"), Spec: spec, MaxCostNanodollars: spec.GetMaxCostNanodollars(),
-			SubmitTime: timestamppb.New(c.cluster.clock.Now()), Bill: &hopcopyv1.Bill{},
+			SubmitTime: timestamppb.New(c.cluster.chooseSubmitTime()), Bill: &hopcopyv1.Bill{},
 		},
 	})
 	j.record.ChunkBytes = int64(newSizer(j).ChooseChunkBytes())

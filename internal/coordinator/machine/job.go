@@ -16,6 +16,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/ledger"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/outage"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/outbox"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/ownership"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/passes"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/policy"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/replan"
@@ -67,6 +68,7 @@ type job struct {
 	outages    outage.Monitor
 	meter      activity.Meter
 	outbox     *outbox.Outbox
+	rangeWait  ownership.Wait
 
 	// predecessor is the job to which this one has given its VMs in this term, or nil.
 	predecessor *job

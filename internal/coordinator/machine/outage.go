@@ -63,9 +63,12 @@ func observeOutage(j *job) *outage.Observation {
 	return o
 }
 
-// isQueued reports whether the job waits, at no cost, only for other jobs to release their VMs.
+// isQueued reports whether the job waits, at no cost, only for other jobs to release their VMs or its keys.
 // A job that could not get its VMs even alone is not queued.
 func isQueued(j *job) bool {
+	if j.findRangeOwner() != nil {
+		return true
+	}
 	provider := j.cluster.provider
 	if len(j.fleet.Gateways()) > 0 || provider.failure != nil {
 		return false

@@ -90,6 +90,9 @@ func (j *job) stopIfBlocked() {
 func (j *job) advancePhase() {
 	switch j.record.Phase {
 	case phaseList:
+		if waitForRange(j) {
+			return
+		}
 		j.controller.runLoop()
 		fleet.ReleaseSuspects(j.fleet, holdsTasks)
 		j.controller.updateSeparation()

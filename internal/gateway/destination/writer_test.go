@@ -101,7 +101,7 @@ func TestListingRejectsASubtreeOfAnotherCluster(t *testing.T) {
 }
 
 func TestUndecodableOwnerRecordBlocksClaims(t *testing.T) {
-	for _, content := range []string{"", `{"format_version": 2}`} {
+	for _, content := range []string{"", `{"format_version": 3}`} {
 		g := startGateway(t, t.TempDir(), "a-1", "gateway")
 		require.NoError(t, g.target.WriteMetadata(t.Context(), "owner.json", []byte(content)))
 		require.NoError(t, g.FinishJob(t.Context(), &wire.Pass{Number: 1}, &wire.FinishTask{}))

@@ -41,27 +41,34 @@ func (r Registry) mayBeSeparateStores(a, b *hopcopyv1.Location) bool {
 		identity.HaveDifferentEndpoints(a, b) && (a.Region != b.Region || storeurl.IsSameLocation(a.Url, b.Url))
 }
 
+// listOverlaps returns the destinations of unfinished jobs that exclude those of spec.
 func (r Registry) listOverlaps(spec *hopcopyv1.JobSpec) (overlaps []overlap) {
 	for record := range r.Records {
-		if !mayOwnDestinations(record.Job) {
-			continue
+		if mayOwnDestinations(record.Job) {
+			overlaps = append(overlaps, r.listJobOverlaps(record, spec, relationExclusive)...)
 		}
-		for _, owned := range record.Job.Spec.Destinations {
-			for _, other := range spec.Destinations {
-				if identity.HaveNestedURLs(owned, other) && !r.mayBeSeparateStores(owned, other) {
-					found := overlap{owner: record, url: owned.Url}
-					if prefix, isInside := storeurl.CutLocation(owned.Url, other.Url); isInside {
-						found.prefix = prefix
-					}
-					overlaps = append(overlaps, found)
+	}
+	return overlaps
+}
+
+// listJobOverlaps returns the destinations of record that have the relation expected with one of spec.
+func (r Registry) listJobOverlaps(record *wire.JobRecord, spec *hopcopyv1.JobSpec, expected relation) (overlaps []overlap) {
+	for _, owned := range record.Job.Spec.Destinations {
+		for _, other := range spec.Destinations {
+			if identity.HaveNestedURLs(owned, other) && !r.mayBeSeparateStores(owned, other) &&
+				findRelation(target{record.Job.Spec, owned}, target{spec, other}) == expected {
+				found := overlap{owner: record, url: owned.Url}
+				if prefix, isInside := storeurl.CutLocation(owned.Url, other.Url); isInside {
+					found.prefix = prefix
 				}
+				overlaps = append(overlaps, found)
 			}
 		}
 	}
 	return overlaps
 }
 
-// CheckDestinations admits a destination that another job owns only if it is a subdirectory, and that job's
+// CheckDestinations admits a destination of relationExclusive only if it is a subdirectory, and that job's
 // listing is sealed. The new job's source gateway checks that this listing has no key there.
 func (r Registry) CheckDestinations(spec *hopcopyv1.JobSpec) error {
 	for _, found := range r.listOverlaps(spec) {
