@@ -47,7 +47,8 @@ func addSelectionFlags(command *cobra.Command) *selectionFlags {
 	flags.Func("exclude", "skip the keys and directories that match this `glob` (repeatable)", appendRule(true))
 	flags.Func("directory", "copy only this `directory` of the source, beside the jobs for other ones (repeatable)",
 		func(path string) error {
-			f.selection.Directories = selection.NewDirectories(append(f.selection.Directories, strings.TrimPrefix(path, "./"))...)
+			f.selection.Directories = selection.NewDirectories(
+				append(f.selection.Directories, strings.TrimPrefix(path, "./"))...)
 			return nil
 		})
 	flags.Func("files-from",

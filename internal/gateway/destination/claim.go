@@ -125,18 +125,7 @@ func (c *claimant) openWriter(
 		}
 		if c.isOwn(owner) {
 			claimed := getScope(owner)
-			writer, err := target.OpenWriter(ctx, claimed.formatDataID(), c.config.GatewayID)
-			shareClaimTime(writer, owner.ClaimTime)
-			if err == nil && owner.ClusterID == "" {
-				if err = c.completeOldRecord(ctx, writer, *owner); err != nil {
-					err = errors.Join(err, writer.Close())
-				}
-			}
-			if err == nil && isListing && !c.isWholeRoot() {
-				if err = c.confirmRangeClaim(ctx, target, writer, owner); err != nil {
-					err = errors.Join(err, writer.Close())
-				}
-			}
+			writer, err := c.openOwnWriter(ctx, target, owner, isListing)
 			if !errors.Is(err, store.ErrFenced) || claimed.pass >= pass || !isRevoked(ctx, target, claimed) {
 				return writer, owner, classifyOpenError(ctx, target, claimed, err)
 			}
@@ -171,6 +160,25 @@ func (c *claimant) openWriter(
 			return nil, nil, c.explainFence(ctx, target, isListing, err)
 		}
 	}
+}
+
+// openOwnWriter returns a writer in the scope of owner, which is the job's record.
+func (c *claimant) openOwnWriter(ctx context.Context, target store.Store, owner *receipt.Owner, isListing bool,
+) (store.Writer, error) {
+	writer, err := target.OpenWriter(ctx, getScope(owner).formatDataID(), c.config.GatewayID)
+	if err != nil {
+		return nil, err
+	}
+	shareClaimTime(writer, owner.ClaimTime)
+	if isListing && !c.isWholeRoot() {
+		err = c.confirmRangeClaim(ctx, target, writer, owner)
+	} else if owner.ClusterID == "" {
+		err = c.completeOldRecord(ctx, writer, *owner)
+	}
+	if err != nil {
+		return nil, errors.Join(err, writer.Close())
+	}
+	return writer, nil
 }
 
 // openClaimingWriter also runs checkUncomparedReceipts if checksReceipts is set.
@@ -218,7 +226,7 @@ func (c *claimant) checkUncomparedReceipts(ctx context.Context, target store.Sto
 	return table.RejectForeignRuns(c.config.JobID, "")
 }
 
-// shareClaimTime lets writer, which may be nil, keep the equal objects that the job published before it was opened.
+// shareClaimTime lets writer keep the equal objects that the job published before it was opened.
 func shareClaimTime(writer store.Writer, claimTime time.Time) {
 	if setter, isSetter := writer.(store.ClaimTimeSetter); isSetter {
 		setter.SetClaimTime(claimTime)
@@ -296,7 +304,12 @@ func (c *claimant) writeRecord(
 }
 
 // confirmClaim follows the write of record. isNew means that no earlier record has named a job.
-func (c *claimant) confirmClaim(ctx context.Context, target, fenced store.Store, record *receipt.Owner, isNew bool) error {
+func (c *claimant) confirmClaim(
+	ctx context.Context,
+	target, fenced store.Store,
+	record *receipt.Owner,
+	isNew bool,
+) error {
 	checks, checkCtx := errgroup.WithContext(ctx)
 	checks.Go(func() error { return c.checkNesting(checkCtx, fenced, record.FollowsComparison) })
 	if isNew {

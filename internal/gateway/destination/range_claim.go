@@ -159,7 +159,12 @@ func (c *claimant) writeRangeClaim(
 
 // confirmRangeClaim makes the job's record exclude other jobs. Each listing repeats it, because the gateway that wrote
 // the record may have stopped.
-func (c *claimant) confirmRangeClaim(ctx context.Context, target store.Store, writer store.Writer, own *receipt.Owner) error {
+func (c *claimant) confirmRangeClaim(
+	ctx context.Context,
+	target store.Store,
+	writer store.Writer,
+	own *receipt.Owner,
+) error {
 	fenced := store.FenceMetadata(target, writer)
 	hadCloser, err := c.admitClaim(ctx, target, fenced)
 	if err == nil {
@@ -196,7 +201,11 @@ func (c *claimant) shareRoot(
 }
 
 // findEnclosingRange returns an owner that has not ceded the destination, whose keys in ancestor start with prefix.
-func (c *claimant) findEnclosingRange(ctx context.Context, ancestor store.Store, prefix string) (*receipt.Owner, error) {
+func (c *claimant) findEnclosingRange(
+	ctx context.Context,
+	ancestor store.Store,
+	prefix string,
+) (*receipt.Owner, error) {
 	claims, err := c.listRangeClaims(ctx, ancestor)
 	for _, claim := range claims.active {
 		if claim.Owner.Directories.OverlapsPrefix(prefix) && !slices.Contains(c.listEnclosingJobIDs(), claim.JobID) {

@@ -70,7 +70,12 @@ func readUnconfirmed(destination store.Metadata, isSelected func(name string) bo
 func ResolveIntents(ctx context.Context, destination store.Store, jobID string, completedPass *wire.Pass,
 	directories selection.Directories,
 ) error {
-	resolver := intentResolver{destination: destination, jobID: jobID, directories: directories, isKeptByName: map[string]bool{}}
+	resolver := intentResolver{
+		destination:  destination,
+		jobID:        jobID,
+		directories:  directories,
+		isKeptByName: map[string]bool{},
+	}
 	var names []string
 	// Every intent of completedPass has a receipt, so its files need not be read.
 	completedPrefix := formatIntentPrefix(completedPass.GetStartUnixNanos(), jobID)
@@ -178,20 +183,27 @@ func (r *intentResolver) resolveFiles(ctx context.Context, files []fileContent) 
 		candidate.updated.DestinationVersion, err = findPublishedVersion(ctx, destination, candidate.replacement)
 		return candidate, err
 	}
-	err = pipeline.Map(pipeline.StreamSlice(candidates), checkConcurrency, findVersion)(ctx, func(candidate pendingIntent) error {
-		isOwn := strings.Contains(candidate.stored.fileName, "-"+r.jobID+".")
-		switch {
-		case candidate.updated.DestinationVersion == "":
-		case !isOwn && !r.directories.IsWholeRoot():
-			isKeptByName[candidate.fileName] = true
-		default:
-			if isOwn && candidate.stored.State == StateDeleted {
-				undoneErr = fmt.Errorf("%w: %q", ErrDeletionUndone, candidate.stored.Key)
+	err = pipeline.Map(
+		pipeline.StreamSlice(candidates),
+		checkConcurrency,
+		findVersion,
+	)(
+		ctx,
+		func(candidate pendingIntent) error {
+			isOwn := strings.Contains(candidate.stored.fileName, "-"+r.jobID+".")
+			switch {
+			case candidate.updated.DestinationVersion == "":
+			case !isOwn && !r.directories.IsWholeRoot():
+				isKeptByName[candidate.fileName] = true
+			default:
+				if isOwn && candidate.stored.State == StateDeleted {
+					undoneErr = fmt.Errorf("%w: %q", ErrDeletionUndone, candidate.stored.Key)
+				}
+				rewriter.addReplacement(ctx, candidate.replacement)
 			}
-			rewriter.addReplacement(ctx, candidate.replacement)
-		}
-		return nil
-	})
+			return nil
+		},
+	)
 	rewriter.flushPending(ctx)
 	return cmp.Or(errors.Join(err, rewriter.err), undoneErr)
 }

@@ -12,9 +12,9 @@ import (
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
-// A job for some directories keeps its claim in RangeDirectory/JOB/: an owner record, and empty flags that announce what
-// it is about to do. A job writes its flag before it lists those of the others, so of two jobs at least one sees the
-// other. See journal/ownership-by-range.md.
+// RangeDirectory has a subdirectory with the claim of each job for some directories: an owner record, and empty flags
+// that announce what the job is about to do. A job writes its flag before it lists those of the others, so of two jobs
+// at least one sees the other. See journal/ownership-by-range.md.
 const RangeDirectory = "ranges"
 
 // A FlagKind is what a RangeFlag announces.

@@ -111,6 +111,9 @@ func (t *Table) CountJobFiles(jobID string) map[string]int { return t.selectJob(
 func (t *Table) WriteRangeIndex(ctx context.Context, others []*Owner) error {
 	jobIDs, _ := joinOwners(others)
 	ended := *t
-	ended.runs = slices.DeleteFunc(slices.Clone(t.runs), func(r run) bool { return slices.Contains(jobIDs, r.parseJobID()) })
+	ended.runs = slices.DeleteFunc(
+		slices.Clone(t.runs),
+		func(r run) bool { return slices.Contains(jobIDs, r.parseJobID()) },
+	)
 	return ended.WriteIndex(ctx)
 }

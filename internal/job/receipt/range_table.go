@@ -11,7 +11,11 @@ import (
 // SelectDirectories returns a table with only the receipts in directories, which are the range of jobID. It keeps the
 // runs of that job whole, and of the others only those that have such a receipt. Other jobs may be adding and deleting
 // the runs that it drops.
-func (t *Table) SelectDirectories(ctx context.Context, directories selection.Directories, jobID string) (*Table, error) {
+func (t *Table) SelectDirectories(
+	ctx context.Context,
+	directories selection.Directories,
+	jobID string,
+) (*Table, error) {
 	if directories.IsWholeRoot() {
 		return t, nil
 	}

@@ -52,7 +52,11 @@ func (r Registry) listOverlaps(spec *hopcopyv1.JobSpec) (overlaps []overlap) {
 }
 
 // listJobOverlaps returns the destinations of record that have the relation expected with one of spec.
-func (r Registry) listJobOverlaps(record *wire.JobRecord, spec *hopcopyv1.JobSpec, expected relation) (overlaps []overlap) {
+func (r Registry) listJobOverlaps(
+	record *wire.JobRecord,
+	spec *hopcopyv1.JobSpec,
+	expected relation,
+) (overlaps []overlap) {
 	for _, owned := range record.Job.Spec.Destinations {
 		for _, other := range spec.Destinations {
 			if identity.HaveNestedURLs(owned, other) && !r.mayBeSeparateStores(owned, other) &&

@@ -32,7 +32,11 @@ func findRelation(outer, inner target) relation {
 	if !isInside {
 		return findRelation(inner, outer)
 	}
-	outerRange, innerRange := selection.GetDirectories(outer.spec.Selection), selection.GetDirectories(inner.spec.Selection)
+	outerRange, innerRange := selection.GetDirectories(
+		outer.spec.Selection,
+	), selection.GetDirectories(
+		inner.spec.Selection,
+	)
 	isWholeRoot := outerRange.IsWholeRoot() && innerRange.IsWholeRoot()
 	if prefix != "" {
 		innerRange = selection.Directories{prefix} // The records in a subdirectory reserve all of it.
@@ -48,7 +52,10 @@ func findRelation(outer, inner target) relation {
 
 // copiesSameKeys reports whether inner, which has prefix in outer, is the copy of a subdirectory that outer selects too.
 func copiesSameKeys(outer, inner target, prefix string) bool {
-	if !(mapping{outer.spec.Source.GetUrl(), outer.location.Url}).containsCopy(inner.spec.Source.GetUrl(), inner.location.Url) {
+	if !(mapping{outer.spec.Source.GetUrl(), outer.location.Url}).containsCopy(
+		inner.spec.Source.GetUrl(),
+		inner.location.Url,
+	) {
 		return false
 	}
 	matcher, err := selection.Compile(outer.spec.Selection)
