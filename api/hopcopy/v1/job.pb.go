@@ -1494,8 +1494,12 @@ type Job struct {
 	// For a refused job, the highest floor that would be accepted.
 	MaxThroughputGbps float64                `protobuf:"fixed64,9,opt,name=max_throughput_gbps,json=maxThroughputGbps,proto3" json:"max_throughput_gbps,omitempty"`
 	SubmitTime        *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=submit_time,json=submitTime,proto3" json:"submit_time,omitempty"`
-	ElapsedSeconds    float64                `protobuf:"fixed64,11,opt,name=elapsed_seconds,json=elapsedSeconds,proto3" json:"elapsed_seconds,omitempty"`
-	ObjectsTotal      int64                  `protobuf:"varint,12,opt,name=objects_total,json=objectsTotal,proto3" json:"objects_total,omitempty"`
+	// The earlier job with some of the same keys in a destination, for whose end this one waits without a VM.
+	AwaitedJobId string `protobuf:"bytes,700,opt,name=awaited_job_id,json=awaitedJobId,proto3" json:"awaited_job_id,omitempty"`
+	// When that wait ended. Absent if there was none.
+	WaitEndTime    *timestamppb.Timestamp `protobuf:"bytes,701,opt,name=wait_end_time,json=waitEndTime,proto3" json:"wait_end_time,omitempty"`
+	ElapsedSeconds float64                `protobuf:"fixed64,11,opt,name=elapsed_seconds,json=elapsedSeconds,proto3" json:"elapsed_seconds,omitempty"`
+	ObjectsTotal   int64                  `protobuf:"varint,12,opt,name=objects_total,json=objectsTotal,proto3" json:"objects_total,omitempty"`
 	// While a listing of several shards is incomplete: the manifest files that no count includes.
 	UncountedSegments []*SegmentRange `protobuf:"bytes,450,rep,name=uncounted_segments,json=uncountedSegments,proto3" json:"uncounted_segments,omitempty"`
 	ObjectsFailed     int64           `protobuf:"varint,13,opt,name=objects_failed,json=objectsFailed,proto3" json:"objects_failed,omitempty"`
@@ -1671,6 +1675,20 @@ func (x *Job) GetMaxThroughputGbps() float64 {
 func (x *Job) GetSubmitTime() *timestamppb.Timestamp {
 	if x != nil {
 		return x.SubmitTime
+	}
+	return nil
+}
+
+func (x *Job) GetAwaitedJobId() string {
+	if x != nil {
+		return x.AwaitedJobId
+	}
+	return ""
+}
+
+func (x *Job) GetWaitEndTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.WaitEndTime
 	}
 	return nil
 }
@@ -3960,7 +3978,7 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\aseconds\x18\x02 \x01(\x01R\aseconds\"H\n" +
 	"\x0fLinkMeasurement\x12\x1e\n" +
 	"\vgbps_per_vm\x18\x01 \x01(\x01R\tgbpsPerVm\x12\x15\n" +
-	"\x06rtt_ms\x18\x02 \x01(\x01R\x05rttMs\"\xd0\x11\n" +
+	"\x06rtt_ms\x18\x02 \x01(\x01R\x05rttMs\"\xb8\x12\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
 	"\x04spec\x18\x02 \x01(\v2\x13.hopcopy.v1.JobSpecR\x04spec\x12*\n" +
@@ -3977,7 +3995,9 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x13max_throughput_gbps\x18\t \x01(\x01R\x11maxThroughputGbps\x12;\n" +
 	"\vsubmit_time\x18\n" +
 	" \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"submitTime\x12'\n" +
+	"submitTime\x12%\n" +
+	"\x0eawaited_job_id\x18\xbc\x05 \x01(\tR\fawaitedJobId\x12?\n" +
+	"\rwait_end_time\x18\xbd\x05 \x01(\v2\x1a.google.protobuf.TimestampR\vwaitEndTime\x12'\n" +
 	"\x0felapsed_seconds\x18\v \x01(\x01R\x0eelapsedSeconds\x12#\n" +
 	"\robjects_total\x18\f \x01(\x03R\fobjectsTotal\x12H\n" +
 	"\x12uncounted_segments\x18\xc2\x03 \x03(\v2\x18.hopcopy.v1.SegmentRangeR\x11uncountedSegments\x12%\n" +
@@ -4310,63 +4330,64 @@ var file_hopcopy_v1_job_proto_depIdxs = []int32{
 	6,  // 15: hopcopy.v1.Job.spec:type_name -> hopcopy.v1.JobSpec
 	1,  // 16: hopcopy.v1.Job.state:type_name -> hopcopy.v1.JobState
 	51, // 17: hopcopy.v1.Job.submit_time:type_name -> google.protobuf.Timestamp
-	8,  // 18: hopcopy.v1.Job.uncounted_segments:type_name -> hopcopy.v1.SegmentRange
-	27, // 19: hopcopy.v1.Job.plan:type_name -> hopcopy.v1.Plan
-	27, // 20: hopcopy.v1.Job.admitted_plan:type_name -> hopcopy.v1.Plan
-	22, // 21: hopcopy.v1.Job.destinations:type_name -> hopcopy.v1.DestinationProgress
-	26, // 22: hopcopy.v1.Job.failures:type_name -> hopcopy.v1.ObjectFailure
-	30, // 23: hopcopy.v1.Job.bill:type_name -> hopcopy.v1.Bill
-	33, // 24: hopcopy.v1.Job.events:type_name -> hopcopy.v1.Event
-	17, // 25: hopcopy.v1.Job.measurement:type_name -> hopcopy.v1.LinkMeasurement
-	9,  // 26: hopcopy.v1.Job.verification:type_name -> hopcopy.v1.VerificationProgress
-	11, // 27: hopcopy.v1.Job.selection_report:type_name -> hopcopy.v1.SelectionReport
-	20, // 28: hopcopy.v1.Job.content_sample:type_name -> hopcopy.v1.ContentSample
-	19, // 29: hopcopy.v1.Job.diagnosis:type_name -> hopcopy.v1.Diagnosis
-	45, // 30: hopcopy.v1.Job.monthly_spent_nanodollars:type_name -> hopcopy.v1.Job.MonthlySpentNanodollarsEntry
-	46, // 31: hopcopy.v1.Job.monthly_carried_nanodollars:type_name -> hopcopy.v1.Job.MonthlyCarriedNanodollarsEntry
-	21, // 32: hopcopy.v1.ContentSample.classes:type_name -> hopcopy.v1.ContentClass
-	25, // 33: hopcopy.v1.DestinationProgress.omissions:type_name -> hopcopy.v1.Omissions
-	23, // 34: hopcopy.v1.DestinationProgress.written:type_name -> hopcopy.v1.WrittenObjects
-	24, // 35: hopcopy.v1.DestinationProgress.counts:type_name -> hopcopy.v1.ObjectCounts
-	47, // 36: hopcopy.v1.ObjectCounts.kept:type_name -> hopcopy.v1.ObjectCounts.KeptEntry
-	48, // 37: hopcopy.v1.Plan.vms:type_name -> hopcopy.v1.Plan.VmsEntry
-	28, // 38: hopcopy.v1.Plan.routes:type_name -> hopcopy.v1.Route
-	49, // 39: hopcopy.v1.Plan.vm_types:type_name -> hopcopy.v1.Plan.VmTypesEntry
-	29, // 40: hopcopy.v1.Route.links:type_name -> hopcopy.v1.Link
-	31, // 41: hopcopy.v1.Bill.links:type_name -> hopcopy.v1.LinkCharge
-	32, // 42: hopcopy.v1.Bill.vms:type_name -> hopcopy.v1.VMCharge
-	29, // 43: hopcopy.v1.LinkCharge.link:type_name -> hopcopy.v1.Link
-	51, // 44: hopcopy.v1.Event.time:type_name -> google.protobuf.Timestamp
-	6,  // 45: hopcopy.v1.SubmitJobRequest.spec:type_name -> hopcopy.v1.JobSpec
-	1,  // 46: hopcopy.v1.ListJobsRequest.states:type_name -> hopcopy.v1.JobState
-	51, // 47: hopcopy.v1.ListJobsRequest.since:type_name -> google.protobuf.Timestamp
-	50, // 48: hopcopy.v1.ListJobsRequest.labels:type_name -> hopcopy.v1.ListJobsRequest.LabelsEntry
-	18, // 49: hopcopy.v1.ListJobsResponse.jobs:type_name -> hopcopy.v1.Job
-	18, // 50: hopcopy.v1.ListJobsResponse.probes:type_name -> hopcopy.v1.Job
-	43, // 51: hopcopy.v1.Cluster.nodes:type_name -> hopcopy.v1.Node
-	34, // 52: hopcopy.v1.JobService.SubmitJob:input_type -> hopcopy.v1.SubmitJobRequest
-	14, // 53: hopcopy.v1.JobService.UploadListPiece:input_type -> hopcopy.v1.ListPiece
-	36, // 54: hopcopy.v1.JobService.GetJob:input_type -> hopcopy.v1.GetJobRequest
-	39, // 55: hopcopy.v1.JobService.ListJobs:input_type -> hopcopy.v1.ListJobsRequest
-	35, // 56: hopcopy.v1.JobService.PauseJob:input_type -> hopcopy.v1.JobReference
-	37, // 57: hopcopy.v1.JobService.ResumeJob:input_type -> hopcopy.v1.ResumeJobRequest
-	35, // 58: hopcopy.v1.JobService.CancelJob:input_type -> hopcopy.v1.JobReference
-	38, // 59: hopcopy.v1.JobService.RecordRequiredCost:input_type -> hopcopy.v1.RecordRequiredCostRequest
-	41, // 60: hopcopy.v1.JobService.GetCluster:input_type -> hopcopy.v1.GetClusterRequest
-	18, // 61: hopcopy.v1.JobService.SubmitJob:output_type -> hopcopy.v1.Job
-	15, // 62: hopcopy.v1.JobService.UploadListPiece:output_type -> hopcopy.v1.UploadListPieceResponse
-	18, // 63: hopcopy.v1.JobService.GetJob:output_type -> hopcopy.v1.Job
-	40, // 64: hopcopy.v1.JobService.ListJobs:output_type -> hopcopy.v1.ListJobsResponse
-	18, // 65: hopcopy.v1.JobService.PauseJob:output_type -> hopcopy.v1.Job
-	18, // 66: hopcopy.v1.JobService.ResumeJob:output_type -> hopcopy.v1.Job
-	18, // 67: hopcopy.v1.JobService.CancelJob:output_type -> hopcopy.v1.Job
-	18, // 68: hopcopy.v1.JobService.RecordRequiredCost:output_type -> hopcopy.v1.Job
-	42, // 69: hopcopy.v1.JobService.GetCluster:output_type -> hopcopy.v1.Cluster
-	61, // [61:70] is the sub-list for method output_type
-	52, // [52:61] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	51, // 18: hopcopy.v1.Job.wait_end_time:type_name -> google.protobuf.Timestamp
+	8,  // 19: hopcopy.v1.Job.uncounted_segments:type_name -> hopcopy.v1.SegmentRange
+	27, // 20: hopcopy.v1.Job.plan:type_name -> hopcopy.v1.Plan
+	27, // 21: hopcopy.v1.Job.admitted_plan:type_name -> hopcopy.v1.Plan
+	22, // 22: hopcopy.v1.Job.destinations:type_name -> hopcopy.v1.DestinationProgress
+	26, // 23: hopcopy.v1.Job.failures:type_name -> hopcopy.v1.ObjectFailure
+	30, // 24: hopcopy.v1.Job.bill:type_name -> hopcopy.v1.Bill
+	33, // 25: hopcopy.v1.Job.events:type_name -> hopcopy.v1.Event
+	17, // 26: hopcopy.v1.Job.measurement:type_name -> hopcopy.v1.LinkMeasurement
+	9,  // 27: hopcopy.v1.Job.verification:type_name -> hopcopy.v1.VerificationProgress
+	11, // 28: hopcopy.v1.Job.selection_report:type_name -> hopcopy.v1.SelectionReport
+	20, // 29: hopcopy.v1.Job.content_sample:type_name -> hopcopy.v1.ContentSample
+	19, // 30: hopcopy.v1.Job.diagnosis:type_name -> hopcopy.v1.Diagnosis
+	45, // 31: hopcopy.v1.Job.monthly_spent_nanodollars:type_name -> hopcopy.v1.Job.MonthlySpentNanodollarsEntry
+	46, // 32: hopcopy.v1.Job.monthly_carried_nanodollars:type_name -> hopcopy.v1.Job.MonthlyCarriedNanodollarsEntry
+	21, // 33: hopcopy.v1.ContentSample.classes:type_name -> hopcopy.v1.ContentClass
+	25, // 34: hopcopy.v1.DestinationProgress.omissions:type_name -> hopcopy.v1.Omissions
+	23, // 35: hopcopy.v1.DestinationProgress.written:type_name -> hopcopy.v1.WrittenObjects
+	24, // 36: hopcopy.v1.DestinationProgress.counts:type_name -> hopcopy.v1.ObjectCounts
+	47, // 37: hopcopy.v1.ObjectCounts.kept:type_name -> hopcopy.v1.ObjectCounts.KeptEntry
+	48, // 38: hopcopy.v1.Plan.vms:type_name -> hopcopy.v1.Plan.VmsEntry
+	28, // 39: hopcopy.v1.Plan.routes:type_name -> hopcopy.v1.Route
+	49, // 40: hopcopy.v1.Plan.vm_types:type_name -> hopcopy.v1.Plan.VmTypesEntry
+	29, // 41: hopcopy.v1.Route.links:type_name -> hopcopy.v1.Link
+	31, // 42: hopcopy.v1.Bill.links:type_name -> hopcopy.v1.LinkCharge
+	32, // 43: hopcopy.v1.Bill.vms:type_name -> hopcopy.v1.VMCharge
+	29, // 44: hopcopy.v1.LinkCharge.link:type_name -> hopcopy.v1.Link
+	51, // 45: hopcopy.v1.Event.time:type_name -> google.protobuf.Timestamp
+	6,  // 46: hopcopy.v1.SubmitJobRequest.spec:type_name -> hopcopy.v1.JobSpec
+	1,  // 47: hopcopy.v1.ListJobsRequest.states:type_name -> hopcopy.v1.JobState
+	51, // 48: hopcopy.v1.ListJobsRequest.since:type_name -> google.protobuf.Timestamp
+	50, // 49: hopcopy.v1.ListJobsRequest.labels:type_name -> hopcopy.v1.ListJobsRequest.LabelsEntry
+	18, // 50: hopcopy.v1.ListJobsResponse.jobs:type_name -> hopcopy.v1.Job
+	18, // 51: hopcopy.v1.ListJobsResponse.probes:type_name -> hopcopy.v1.Job
+	43, // 52: hopcopy.v1.Cluster.nodes:type_name -> hopcopy.v1.Node
+	34, // 53: hopcopy.v1.JobService.SubmitJob:input_type -> hopcopy.v1.SubmitJobRequest
+	14, // 54: hopcopy.v1.JobService.UploadListPiece:input_type -> hopcopy.v1.ListPiece
+	36, // 55: hopcopy.v1.JobService.GetJob:input_type -> hopcopy.v1.GetJobRequest
+	39, // 56: hopcopy.v1.JobService.ListJobs:input_type -> hopcopy.v1.ListJobsRequest
+	35, // 57: hopcopy.v1.JobService.PauseJob:input_type -> hopcopy.v1.JobReference
+	37, // 58: hopcopy.v1.JobService.ResumeJob:input_type -> hopcopy.v1.ResumeJobRequest
+	35, // 59: hopcopy.v1.JobService.CancelJob:input_type -> hopcopy.v1.JobReference
+	38, // 60: hopcopy.v1.JobService.RecordRequiredCost:input_type -> hopcopy.v1.RecordRequiredCostRequest
+	41, // 61: hopcopy.v1.JobService.GetCluster:input_type -> hopcopy.v1.GetClusterRequest
+	18, // 62: hopcopy.v1.JobService.SubmitJob:output_type -> hopcopy.v1.Job
+	15, // 63: hopcopy.v1.JobService.UploadListPiece:output_type -> hopcopy.v1.UploadListPieceResponse
+	18, // 64: hopcopy.v1.JobService.GetJob:output_type -> hopcopy.v1.Job
+	40, // 65: hopcopy.v1.JobService.ListJobs:output_type -> hopcopy.v1.ListJobsResponse
+	18, // 66: hopcopy.v1.JobService.PauseJob:output_type -> hopcopy.v1.Job
+	18, // 67: hopcopy.v1.JobService.ResumeJob:output_type -> hopcopy.v1.Job
+	18, // 68: hopcopy.v1.JobService.CancelJob:output_type -> hopcopy.v1.Job
+	18, // 69: hopcopy.v1.JobService.RecordRequiredCost:output_type -> hopcopy.v1.Job
+	42, // 70: hopcopy.v1.JobService.GetCluster:output_type -> hopcopy.v1.Cluster
+	62, // [62:71] is the sub-list for method output_type
+	53, // [53:62] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_hopcopy_v1_job_proto_init() }

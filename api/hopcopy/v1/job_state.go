@@ -1,7 +1,12 @@
 // Package hopcopyv1 holds the protobuf messages of the public job API.
 package hopcopyv1
 
-import "strings"
+import (
+	"cmp"
+	"strings"
+
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
+)
 
 // Name returns the state as users see it, such as "running".
 func (x JobState) Name() string { return strings.ToLower(strings.TrimPrefix(x.String(), "JOB_STATE_")) }
@@ -22,3 +27,8 @@ func (x JobState) IsTerminal() bool {
 
 // HasPendingNotification reports whether the webhook has yet to accept an event of the job.
 func (x *Job) HasPendingNotification() bool { return x.GetPendingNotificationCount() > 0 }
+
+// GetStartTime returns a time after the end of all earlier jobs with the same keys, and before the job's first listing.
+func (x *Job) GetStartTime() *timestamppb.Timestamp {
+	return cmp.Or(x.GetWaitEndTime(), x.GetSubmitTime())
+}

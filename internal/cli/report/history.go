@@ -48,7 +48,7 @@ func (d destination) isLaterJob(ctx context.Context, jobID string) bool {
 	isLater, isCached := d.laterJobs.Load(jobID)
 	if !isCached {
 		delivery, err := receipt.ReadDelivery(ctx, d.metadata, jobID)
-		isLater = err == nil && delivery != nil && delivery.StartTime.After(d.job.GetSubmitTime().AsTime())
+		isLater = err == nil && delivery != nil && delivery.StartTime.After(d.job.GetStartTime().AsTime())
 		d.laterJobs.Store(strings.Clone(jobID), isLater)
 	}
 	return isLater == true

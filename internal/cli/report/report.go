@@ -317,7 +317,7 @@ func (d destination) hasReturned(key string) bool {
 func (d destination) addEarlierReceipts(
 	ctx context.Context, entries []manifest.Entry, receipts []receipt.Receipt,
 ) error {
-	if err := d.addReceiptsUntil(ctx, entries, receipts, d.job.GetSubmitTime().GetSeconds()); err != nil {
+	if err := d.addReceiptsUntil(ctx, entries, receipts, d.job.GetStartTime().GetSeconds()); err != nil {
 		return err
 	}
 	return d.addReceiptsUntil(ctx, entries, receipts, math.MaxInt64)
@@ -351,7 +351,7 @@ func (d destination) addReceiptsUntil(
 
 // isRemovedCopy reports whether stored may describe a copy that the job found removed, and not a later job's delivery.
 func (d destination) isRemovedCopy(stored *receipt.Receipt) bool {
-	return !stored.State.IsTombstone() && stored.UnixSeconds <= d.job.GetSubmitTime().GetSeconds() &&
+	return !stored.State.IsTombstone() && stored.UnixSeconds <= d.job.GetStartTime().GetSeconds() &&
 		(stored.State == receipt.StateRemovedAtSource || !d.hasWrittenAllReceipts())
 }
 

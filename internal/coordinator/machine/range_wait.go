@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 )
 
@@ -18,6 +20,12 @@ func (j *job) findRangeOwner() *hopcopyv1.Job {
 // waitForRange reports whether j has a range owner. No timeout runs meanwhile.
 func waitForRange(j *job) bool {
 	owner := j.findRangeOwner()
+	if view := j.record.Job; view.AwaitedJobId != owner.GetId() {
+		if view.AwaitedJobId = owner.GetId(); owner == nil {
+			view.WaitEndTime = timestamppb.New(j.cluster.clock.Now())
+		}
+		j.markRecordChanged()
+	}
 	if owner == nil {
 		return false
 	}
