@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -33,10 +34,9 @@ type faultInjector struct {
 	world *world
 
 	mutex sync.Mutex
-	// job is nil between jobs.
-	job             *jobRun
-	countsByTrigger map[history.Trigger]int
-	held            []heldRequest
+	// jobs holds the unfinished ones, in submit order.
+	jobs []*jobRun
+	held []heldRequest
 	// latencySeed and countsByName determine the latencies.
 	latencySeed  int
 	countsByName map[string]int
@@ -54,13 +54,43 @@ type heldRequest struct {
 }
 
 func newFaultInjector(w *world) *faultInjector {
-	return &faultInjector{world: w, countsByName: map[string]int{}, outageEnds: map[*membucket.Bucket]time.Time{}}
+	return &faultInjector{
+		world: w, countsByName: map[string]int{}, outageEnds: map[*membucket.Bucket]time.Time{},
+		readStalls: map[*membucket.Bucket]time.Duration{},
+	}
 }
 
-func (f *faultInjector) setJob(job *jobRun) {
+func (f *faultInjector) addJob(job *jobRun) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.job, f.countsByTrigger, f.readStalls = job, map[history.Trigger]int{}, map[*membucket.Bucket]time.Duration{}
+	job.countsByTrigger = map[history.Trigger]int{}
+	f.jobs = append(f.jobs, job)
+	for _, running := range f.jobs {
+		job.nearbyEvents = append(job.nearbyEvents, running.spec.Events...)
+		if running != job {
+			running.nearbyEvents = append(running.nearbyEvents, job.spec.Events...)
+		}
+	}
+}
+
+func (f *faultInjector) removeJob(job *jobRun) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.jobs = slices.DeleteFunc(f.jobs, func(other *jobRun) bool { return other == job })
+	clear(f.readStalls)
+}
+
+// findJob returns the unfinished job with jobID, or else the last one unless that is waiting, or nil.
+func (f *faultInjector) findJob(jobID string) *jobRun {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for index, job := range f.jobs {
+		isLast := index == len(f.jobs)-1
+		if job.id == jobID && jobID != "" || isLast && len(job.predecessors) == 0 {
+			return job
+		}
+	}
+	return nil
 }
 
 func (f *faultInjector) setLatencySeed(seed int) {
@@ -83,23 +113,23 @@ func (f *faultInjector) drawLatency(request *membucket.Request) time.Duration {
 	return time.Duration(xxhash.Sum64String(fmt.Sprint(f.latencySeed, name, f.countsByName[name])) % uint64(maxLatency))
 }
 
-// fireTrigger returns the current job, and its actions for this occurrence of trigger.
-func (f *faultInjector) fireTrigger(trigger history.Trigger) (_ *jobRun, actions []history.Step) {
+// fireTrigger returns the actions of job, which may be nil, for this occurrence of trigger.
+func (f *faultInjector) fireTrigger(job *jobRun, trigger history.Trigger) (actions []history.Step) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.job == nil {
-		return nil, nil
+	if job == nil {
+		return nil
 	}
-	f.countsByTrigger[trigger]++
-	for _, event := range f.job.spec.Events {
-		if event.Trigger == trigger && event.Ordinal == f.countsByTrigger[trigger] {
+	job.countsByTrigger[trigger]++
+	for _, event := range job.spec.Events {
+		if event.Trigger == trigger && event.Ordinal == job.countsByTrigger[trigger] {
 			f.world.logger.Info("event", "trigger", trigger, "action", event.Action.Text)
 			f.world.coverage.addCase("trigger " + string(trigger))
 			f.world.coverage.addCase("action " + string(event.Action.Verb))
 			actions = append(actions, event.Action)
 		}
 	}
-	return f.job, actions
+	return actions
 }
 
 // classifyRequest returns the triggers before and after the server applies request. Either may be empty.
@@ -132,6 +162,9 @@ func (f *faultInjector) interceptRequest(ctx context.Context, request *membucket
 	case caller.HasCrashed() || ctx.Err() != nil:
 		return errConnectionReset
 	case caller.Launch != nil:
+		if job := f.findJob(caller.Launch.GetJobId()); job != nil {
+			job.waitForTurn(ctx)
+		}
 		f.world.cluster.BillRequest(caller, request.Bucket.Region, request.Usage)
 	}
 	before, after := classifyRequest(request)
@@ -185,8 +218,8 @@ func (e *exchange) runActions(trigger history.Trigger) (err error) {
 	}
 	f := e.injector
 	delay := f.drawLatency(e.request)
-	job, actions := f.fireTrigger(trigger)
-	for _, action := range actions {
+	job := f.findJob(e.caller.Launch.GetJobId())
+	for _, action := range f.fireTrigger(job, trigger) {
 		switch action.Verb {
 		case history.VerbStall:
 			delay += action.Duration

@@ -14,6 +14,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/coordinator"
 	"github.com/hopcopy/hopcopy/internal/job/remote"
+	"github.com/hopcopy/hopcopy/internal/job/selection"
 	jobspec "github.com/hopcopy/hopcopy/internal/job/spec"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/test/model/cluster"
@@ -46,6 +47,7 @@ func buildSpec(copied *history.Copy) *hopcopyv1.JobSpec {
 			DeliverOnce: copied.DeliversOnce, SkipArchived: copied.SkipsArchived, MinAgeSeconds: copied.MinAge.Seconds(),
 		},
 	}
+	spec.Selection.Directories = selection.NewDirectories(copied.Directories...)
 	if copied.PublishesLast {
 		spec.Selection.PublishLast = history.Sentinels
 	}
@@ -69,31 +71,65 @@ type jobRun struct {
 	world *world
 	ctx   context.Context
 	spec  *history.Copy
-	// id is set before submitted is closed.
+	// id is set, under the mutex of the faultInjector, before submitted is closed.
 	id        string
 	submitted chan struct{}
+	// started is closed once predecessors have been checked and expected is set, and checked after the job's own end.
+	predecessors     []*jobRun
+	started, checked chan struct{}
+	expected         *oracle.Job
+	hasFailedCleanup bool
+	// The mutex of the faultInjector guards these two. nearbyEvents includes those of the concurrent jobs.
+	countsByTrigger map[history.Trigger]int
+	nearbyEvents    []history.Event
 	// commands counts the pauses and cancels in progress.
 	commands                            sync.WaitGroup
 	isPauseRequested, isCancelRequested atomic.Bool
 }
 
-// runJob submits a job, resumes it whenever it pauses, and checks its end.
+// runJob submits a job, and waits for its group unless it runs in the background.
 func (w *world) runJob(copied *history.Copy) {
-	ctx, cancel := context.WithTimeout(w.ctx, jobTimeout)
-	defer cancel()
-	run := &jobRun{world: w, ctx: ctx, spec: copied, submitted: make(chan struct{})}
-	var expected *oracle.Job
-	w.buckets.RunLocked(func() {
-		expected = w.model.StartJob(copied, w.isCopy(copied.Source), time.Now())
-		w.jobsByID[""] = expected
+	ctx, cancel := context.WithTimeout(w.ctx, jobTimeout*time.Duration(1+len(w.group)))
+	run := &jobRun{
+		world: w, ctx: ctx, spec: copied, predecessors: w.listPredecessors(copied),
+		submitted: make(chan struct{}), started: make(chan struct{}), checked: make(chan struct{}),
+	}
+	w.group = append(w.group, run)
+	startJob := sync.OnceFunc(func() {
+		w.buckets.RunLocked(func() {
+			run.expected = w.model.StartJob(copied, w.isCopy(copied.Source), time.Now())
+			w.jobsByID[run.id] = run.expected
+		})
 	})
-	w.faults.setJob(run)
+	if len(run.predecessors) == 0 {
+		startJob()
+	}
+	w.faults.addJob(run)
 	job, err := run.submitJob(buildSpec(copied))
-	w.buckets.RunLocked(func() { w.jobsByID[run.id] = expected })
+	go func() {
+		defer close(run.checked)
+		defer cancel()
+		for _, predecessor := range run.predecessors {
+			<-predecessor.checked
+		}
+		startJob()
+		w.buckets.RunLocked(func() { w.jobsByID[run.id] = run.expected })
+		close(run.started)
+		w.checkJob(run, job, err)
+	}()
+	if !copied.IsBackground {
+		w.joinGroup()
+	}
+}
+
+// checkJob resumes a job whenever it pauses, and checks its end. job and err are the results of its submit.
+func (w *world) checkJob(run *jobRun, job *hopcopyv1.Job, err error) {
+	copied, expected := run.spec, run.expected
 	if err == nil {
 		job, err = run.waitForEnd(job)
 	}
-	w.faults.setJob(nil)
+	run.hasFailedCleanup = hasFailedCleanup(job)
+	w.faults.removeJob(run)
 	run.commands.Wait()
 	if err != nil {
 		w.addViolation("job error", "%v; the job is %s: %s", err, job.GetState().Name(), job.GetReason())
@@ -127,6 +163,8 @@ func (j *jobRun) submitJob(spec *hopcopyv1.JobSpec) (*hopcopyv1.Job, error) {
 	}
 	job, err := cluster.CallJobAPI(j.ctx, j.world.cluster, (*coordinator.Coordinator).SubmitJob,
 		&hopcopyv1.SubmitJobRequest{Spec: spec, RequestId: rand.Text()})
+	j.world.faults.mutex.Lock()
+	defer j.world.faults.mutex.Unlock()
 	j.id = job.GetId()
 	return job, err
 }
@@ -175,8 +213,7 @@ func (j *jobRun) resumeJob(paused *hopcopyv1.Job) {
 	case !j.isPauseRequested.Load() && j.spec.MaxCostUSD == history.GenerousCostUSD && !j.mayPause():
 		w.addViolation("unexpected pause", "%s", paused.GetReason())
 	}
-	_, actions := w.faults.fireTrigger(history.TriggerPaused)
-	for _, action := range actions {
+	for _, action := range w.faults.fireTrigger(j, history.TriggerPaused) {
 		j.runAction(action)
 	}
 	time.Sleep(stepInterval)
@@ -188,8 +225,10 @@ func (j *jobRun) resumeJob(paused *hopcopyv1.Job) {
 
 // mayPause reports whether the job may meet a long outage, or a second loss at its destinations.
 func (j *jobRun) mayPause() bool {
+	j.world.faults.mutex.Lock()
+	defer j.world.faults.mutex.Unlock()
 	lossCount := 0
-	for _, event := range j.spec.Events {
+	for _, event := range j.nearbyEvents {
 		switch action := event.Action; {
 		case action.Verb == history.VerbOutage && action.Duration >= time.Minute:
 			return true

@@ -83,6 +83,15 @@ func shrinkFailure(t *testing.T, text string, violation *oracle.Violation) (stri
 }
 
 func TestGeneratedHistories(t *testing.T) {
+	runGeneratedHistories(t, history.Generate, historiesPerCore, requiredCases)
+}
+
+func runGeneratedHistories(
+	t *testing.T,
+	generate func(seed uint64) string,
+	historiesPerCore int,
+	requiredCases []string,
+) {
 	coreCount := runtime.GOMAXPROCS(0)
 	seedsText := *seedsFlag
 	if seedsText == "" {
@@ -96,7 +105,7 @@ func TestGeneratedHistories(t *testing.T) {
 	for range coreCount {
 		workers.Go(func() {
 			for index := nextIndex.Add(1) - 1; index < int64(len(seeds)); index = nextIndex.Add(1) - 1 {
-				text := history.Generate(seeds[index])
+				text := generate(seeds[index])
 				violation := runText(t, text, &coverage)
 				if violation == nil {
 					continue

@@ -47,17 +47,17 @@ func (w *world) readResult(job *hopcopyv1.Job, copied *history.Copy) oracle.Resu
 			}
 		}
 		for _, root := range copied.Destinations {
-			w.readMarker(root, job.GetId(), result.IsPartialByRoot)
+			w.readMarker(root, job, result.IsPartialByRoot)
 		}
 		w.compareCounts(job, rows)
 	})
 	return result
 }
 
-// readMarker adds an element to isPartialByRoot if root has the marker of jobID.
-func (w *world) readMarker(root history.Path, jobID string, isPartialByRoot map[history.Path]bool) {
+// readMarker adds an element to isPartialByRoot if root has the marker of job.
+func (w *world) readMarker(root history.Path, job *hopcopyv1.Job, isPartialByRoot map[history.Path]bool) {
 	bucket, prefix := w.locatePath(root)
-	object := bucket.GetObject(prefix + markerName)
+	object := bucket.GetObject(prefix + formatMarkerName(job))
 	if object == nil {
 		return
 	}
@@ -67,7 +67,7 @@ func (w *world) readMarker(root history.Path, jobID string, isPartialByRoot map[
 	}
 	if err := json.Unmarshal(object.Content, &marker); err != nil {
 		w.model.AddViolation("invalid marker", "%s: %v", root, err)
-	} else if marker.JobID == jobID {
+	} else if marker.JobID == job.GetId() {
 		isPartialByRoot[root] = marker.IsPartial
 	}
 }

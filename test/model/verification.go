@@ -107,14 +107,14 @@ func (w *world) runVerificationJob(verified *history.Copy, maxCost int64) *hopco
 	ctx, cancel := context.WithTimeout(w.ctx, jobTimeout)
 	defer cancel()
 	run := &jobRun{world: w, ctx: ctx, spec: verified, submitted: make(chan struct{})}
-	w.faults.setJob(run)
+	w.faults.addJob(run)
 	job, err := run.submitJob(&hopcopyv1.JobSpec{
 		Source: buildLocation(verified.Source), MaxCostNanodollars: &maxCost, Verification: &hopcopyv1.Verification{},
 	})
 	if err == nil {
 		job, err = run.waitForEnd(job)
 	}
-	w.faults.setJob(nil)
+	w.faults.removeJob(run)
 	run.commands.Wait()
 	if err != nil {
 		w.addViolation("job error", "%v; the job is %s: %s", err, job.GetState().Name(), job.GetReason())

@@ -45,6 +45,9 @@ type world struct {
 	isSourceBucket map[string]bool
 	faults         *faultInjector
 
+	// group holds the jobs that joinGroup has not waited for. hasFailedCleanup covers all earlier ones.
+	group            []*jobRun
+	hasFailedCleanup bool
 	// The lock of buckets guards the remaining fields.
 	model *oracle.Model
 	// jobsByID also has the job that is being submitted, under the empty ID.
@@ -104,7 +107,12 @@ func runHistory(
 		return &oracle.Violation{Rule: "cluster start", Detail: err.Error()}
 	}
 	for _, step := range appendFinalSteps(steps) {
-		time.Sleep(stepInterval)
+		if step.Verb != history.VerbCopy && step.Verb != history.VerbSleep {
+			w.joinGroup()
+		}
+		if len(w.group) == 0 {
+			time.Sleep(stepInterval)
+		}
 		w.logger.Info("step", "text", step.Text)
 		w.runStep(step)
 		if w.buckets.RunLocked(func() { violation = w.model.GetViolation() }); violation != nil {
@@ -112,6 +120,7 @@ func runHistory(
 			break
 		}
 	}
+	w.joinGroup()
 	return violation
 }
 
@@ -271,7 +280,9 @@ func (w *world) observeChange(change membucket.Change) {
 	switch {
 	case change.Request == nil:
 		w.model.RecordEdit(path, w.convertObject(change.New))
-	case change.Bucket.Name == workBucket || isMetadata(change.Name) && !isMarker:
+	case change.Bucket.Name == workBucket:
+	case isMetadata(change.Name) && !isMarker:
+		w.observeRangeRecord(change, path)
 	case !isData || caller == nil || caller.Launch == nil:
 		w.model.AddViolation("write outside a job", "%s", path)
 	case isMarker:

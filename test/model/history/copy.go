@@ -42,6 +42,10 @@ type Copy struct {
 	Deletes, DeliversOnce, PublishesLast, SkipsArchived bool
 	AssumesCompression                                  bool
 	MinAge                                              time.Duration
+	// Directories holds those of --directory, each with its final "/".
+	Directories []string
+	// IsBackground means that the next cp or sleep does not wait for the job's end.
+	IsBackground bool
 	// MaxCostUSD is the first cap. A job that pauses is resumed with the cap that it requires.
 	MaxCostUSD float64
 	Events     []Event
@@ -62,6 +66,8 @@ func parseCopy(arguments []string) (*Copy, error) {
 	flags.BoolVar(&c.AssumesCompression, "assume-compression", false, "")
 	flags.DurationVar(&c.MinAge, "min-age", 0, "")
 	flags.Float64Var(&c.MaxCostUSD, "max-cost", GenerousCostUSD, "")
+	flags.StringArrayVar(&c.Directories, "directory", nil, "")
+	flags.BoolVar(&c.IsBackground, "background", false, "")
 	flags.Func("rule", "", c.addRule)
 	if err := flags.Parse(arguments); err != nil {
 		return nil, err

@@ -20,6 +20,9 @@ type Job struct {
 	isRefused certainty
 	// hasFailedCleanup means that the job has ended, and has said that it could not fence its writers.
 	hasFailedCleanup bool
+	hasEnded, isDone bool
+	// isWriting holds the roots that the job has changed, and has neither completed nor recorded as unfinished since.
+	isWriting map[history.Path]bool
 	// hasMarker holds the roots that the job has completed.
 	hasMarker     map[history.Path]bool
 	targetsByPath map[history.Path]*target
@@ -50,7 +53,7 @@ func (m *Model) StartJob(spec *history.Copy, isFromCopy bool, now time.Time) *Jo
 		Copy: spec, model: m, startTime: now, isFromCopy: isFromCopy,
 		hasMarker: map[history.Path]bool{}, targetsByPath: map[history.Path]*target{}, sourceVersions: map[string][]*Object{},
 	}
-	m.jobs, m.runningJob = append(m.jobs, job), job
+	m.jobs, job.isWriting = append(m.jobs, job), map[history.Path]bool{}
 	for _, key := range m.listKeys(append([]history.Path{spec.Source}, spec.Destinations...)...) {
 		job.sourceVersions[key] = []*Object{m.getState(spec.Source + history.Path(key)).object}
 	}
@@ -82,7 +85,7 @@ func (j *Job) getTarget(root history.Path, key string) *target {
 // findTarget returns nil unless copyPath is in one of the job's destinations.
 func (j *Job) findTarget(copyPath history.Path) *target {
 	for _, root := range j.Destinations {
-		if key, isInside := copyPath.CutPrefix(root); isInside {
+		if key, isInside := copyPath.CutPrefix(root); isInside && j.concernsKey(key) {
 			return j.getTarget(root, key)
 		}
 	}
@@ -91,20 +94,19 @@ func (j *Job) findTarget(copyPath history.Path) *target {
 
 func (j *Job) listTargets(root history.Path) (targets []*target) {
 	for _, key := range j.model.listKeys(j.Source, root) {
-		targets = append(targets, j.getTarget(root, key))
+		if j.concernsKey(key) {
+			targets = append(targets, j.getTarget(root, key))
+		}
 	}
 	return targets
 }
 
-// recordContention records another writer's change of changedPath. j may be nil.
+// recordContention records another writer's change of changedPath.
 func (j *Job) recordContention(changedPath history.Path) {
-	if j == nil {
-		return
-	}
 	if t := j.findTarget(changedPath); t != nil {
 		t.isCopyContended = true
 		t.recordPossibleListing()
-	} else if key, isInSource := changedPath.CutPrefix(j.Source); isInSource {
+	} else if key, isInSource := changedPath.CutPrefix(j.Source); isInSource && j.concernsKey(key) {
 		j.sourceVersions[key] = append(j.listSourceVersions(key), j.model.getState(changedPath).object)
 		for _, root := range j.Destinations {
 			j.getTarget(root, key).recordPossibleListing()
@@ -112,11 +114,8 @@ func (j *Job) recordContention(changedPath history.Path) {
 	}
 }
 
-// recordRewrite records that a fence has changed the version of changedPath. j may be nil.
+// recordRewrite records that a fence has changed the version of changedPath.
 func (j *Job) recordRewrite(changedPath history.Path) {
-	if j == nil {
-		return
-	}
 	if t := j.findTarget(changedPath); t != nil && t.copy.object.IsCorrupt {
 		t.expected |= outcomeFailed
 	}
@@ -188,7 +187,7 @@ func (t *target) recordPossibleListing() {
 }
 
 func (t *target) isSelected() bool {
-	return matchRules(t.job.Rules, t.key) && matchRules(t.job.Filters[t.root], t.key)
+	return t.job.ownsKey(t.key) && matchRules(t.job.Rules, t.key) && matchRules(t.job.Filters[t.root], t.key)
 }
 
 // matchRules applies the first rule that matches. Any other key is selected, unless the last rule is an include.

@@ -70,8 +70,6 @@ type Model struct {
 	// markerJobs holds, by root, the job whose completion marker exists.
 	markerJobs map[history.Path]*Job
 	jobs       []*Job
-	// runningJob is nil between jobs.
-	runningJob *Job
 	violation  *Violation
 }
 
@@ -117,7 +115,7 @@ func (m *Model) RecordEdit(path history.Path, object *Object) {
 		object.writtenFrom, object.writtenRoot = state.object.writtenFrom, state.object.writtenRoot
 		object.isEditedBetweenJobs = state.object.isEditedBetweenJobs
 	} else if object != nil {
-		object.isEditedBetweenJobs = m.runningJob == nil
+		object.isEditedBetweenJobs = len(m.listRunningJobs()) == 0
 	}
 	// verify has invalidated the receipt of a corrupt copy, and that of a key that both sides lacked describes no copy.
 	state.doubtReceipts(func(r *receipt) bool {
@@ -127,7 +125,7 @@ func (m *Model) RecordEdit(path history.Path, object *Object) {
 		state.delivery = nil
 	}
 	state.object, state.deletingRoot = object, ""
-	m.runningJob.recordContention(path)
+	m.recordContention(path)
 }
 
 // RecordVersionChange records that a fence has rewritten an object.
@@ -135,7 +133,9 @@ func (m *Model) RecordVersionChange(path history.Path, generation int64, modTime
 	state := m.getState(path)
 	rewritten := *state.object
 	rewritten.Generation, rewritten.ModTime, rewritten.isRewritten = generation, modTime, true
-	m.runningJob.recordRewrite(path)
+	for _, job := range m.listRunningJobs() {
+		job.recordRewrite(path)
+	}
 	state.object = &rewritten
 }
 

@@ -47,14 +47,14 @@ func (j *Job) CheckResult(result Result) {
 	}
 	isComplete := result.State == StateDone ||
 		result.State == StateFailed && hasFailedKey
-	if result.State == StateFailed && j.mayBeEmpty() {
+	if result.State == StateFailed && j.mayBeEmpty() || j.isStoppedBySentinel(result) {
 		isComplete = false // A later listing may have failed the job, after an earlier one had failed a key.
 	}
 	switch {
 	case result.State == StateDone && hasFailedKey:
 		m.AddViolation("done with a failed key", "%v", result.RowsByPath)
 	case isComplete && j.isRefused != yes, result.State == StateCanceled && result.IsCancelRequested:
-	case result.State == StateFailed && !isComplete && j.mayBeEmpty():
+	case result.State == StateFailed && !isComplete && j.mayBeEmpty(), j.isStoppedBySentinel(result):
 	case result.State == StateFailed && !isComplete && j.isRefused != no,
 		result.State == StateRefused && j.MaxCostUSD < history.GenerousCostUSD:
 		j.checkNoChange()
@@ -67,7 +67,8 @@ func (j *Job) CheckResult(result Result) {
 	for _, root := range j.Destinations {
 		j.checkDestination(root, result, isComplete)
 	}
-	m.runningJob = nil
+	j.checkRowsInRange(result)
+	j.hasEnded, j.isDone = true, result.State == StateDone
 }
 
 func (j *Job) checkNoChange() {
@@ -104,7 +105,7 @@ func (j *Job) checkDestination(root history.Path, result Result, isComplete bool
 		j.model.AddViolation("done without a marker", "%s", root)
 	case hasMarker && allOutcomes&(outcomeFailed|outcomePending) != 0:
 		j.model.AddViolation("marker over an incomplete destination", "%s has keys that are %v", root, allOutcomes)
-	case hasMarker && !isPartial && (isRestricted || allOutcomes&outcomeDeferred != 0):
+	case hasMarker && !isPartial && (isRestricted || len(j.Directories) > 0 || allOutcomes&outcomeDeferred != 0):
 		j.model.AddViolation("marker is not partial", "%s", root)
 	}
 	for _, t := range targets {

@@ -23,7 +23,7 @@ type Write struct {
 func (j *Job) CheckWrite(write Write) {
 	m := j.model
 	t := j.findTarget(write.Path)
-	if t == nil {
+	if t == nil || !j.ownsKey(t.key) {
 		m.AddViolation("write outside the destinations", "%s", write.Path)
 		return
 	}
@@ -31,7 +31,7 @@ func (j *Job) CheckWrite(write Write) {
 	case write.Object != nil && !t.hasSourceVersion(func(version *Object) bool { return version.Value == write.Object.Value }):
 		m.AddViolation("partial or wrong object", "%s gets %v, which %s never had", t.path, write.Object.Value, t.sourcePath)
 	case write.IsLate && t.isPermittedLateWrite(write):
-	case j != m.runningJob:
+	case j.hasEnded:
 		m.AddViolation("write after the end of its job", "%s", t.path)
 	case write.Object == nil:
 		t.checkDeletion()
@@ -65,6 +65,9 @@ func (t *target) isPermittedLateWrite(write Write) bool {
 func (j *Job) isUnfenced(root history.Path) bool {
 	laterJobs := j.model.jobs[slices.Index(j.model.jobs, j)+1:]
 	return j.hasFailedCleanup && !slices.ContainsFunc(laterJobs, func(later *Job) bool {
+		if !Overlaps(j.Copy, later.Copy) { // It may have started before the end of j.
+			return false
+		}
 		return later.hasMarker[root] || slices.Contains(later.Destinations, root) &&
 			slices.ContainsFunc(later.listTargets(root), func(t *target) bool { return t.isWritten || t.isDeleted })
 	})
@@ -129,7 +132,9 @@ func (t *target) recordWrite(write Write) {
 		}
 	}
 	if write.IsLate {
-		m.runningJob.recordContention(t.path)
+		m.recordContention(t.path)
+	} else {
+		t.job.isWriting[t.root] = true
 	}
 }
 
@@ -141,7 +146,8 @@ func (j *Job) CheckMarker(root history.Path, isPresent bool) {
 		return
 	}
 	m.markerJobs[root], j.hasMarker[root] = j, true
-	if j != m.runningJob {
+	j.checkOtherWriters(root)
+	if j.hasEnded {
 		m.AddViolation("marker after the end of its job", "%s", root)
 	}
 }
