@@ -58,6 +58,8 @@ func addSelectionFlags(command *cobra.Command) *selectionFlags {
 		setPath(&f.checksumListPath))
 	flags.StringArrayVar(&f.selection.PublishLast, "publish-last", nil,
 		"publish each key that matches this `glob` after the rest of its directory is verified (repeatable)")
+	flags.BoolVar(&f.selection.CompleteOnly, "complete-only", false,
+		"select only what lies in or below a directory that has its --publish-last sentinel at the source")
 	return f
 }
 

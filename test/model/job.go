@@ -49,7 +49,7 @@ func buildSpec(copied *history.Copy) *hopcopyv1.JobSpec {
 	}
 	spec.Selection.Directories = selection.NewDirectories(copied.Directories...)
 	if copied.PublishesLast {
-		spec.Selection.PublishLast = history.Sentinels
+		spec.Selection.PublishLast, spec.Selection.CompleteOnly = history.Sentinels, copied.IsCompleteOnly
 	}
 	for _, root := range copied.Destinations {
 		location := buildLocation(root)

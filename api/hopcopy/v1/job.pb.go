@@ -959,6 +959,11 @@ type Selection struct {
 	// With delete_removed: every file system of the source directory is mounted. This job and later ones then also delete
 	// the copies whose jobs have no record of their mounts.
 	ConfirmMounts bool `protobuf:"varint,33,opt,name=confirm_mounts,json=confirmMounts,proto3" json:"confirm_mounts,omitempty"`
+	// Select only the keys in or below a directory in which the source has a key of publish_last.
+	CompleteOnly bool `protobuf:"varint,600,opt,name=complete_only,json=completeOnly,proto3" json:"complete_only,omitempty"`
+	// With complete_only: each of directories that is not complete fails by name. A job that delivers all other keys to a
+	// destination then adds its directories to the index of DeliveryService.
+	RequiresSentinels bool `protobuf:"varint,601,opt,name=requires_sentinels,json=requiresSentinels,proto3" json:"requires_sentinels,omitempty"`
 	// If set, the job lists, owns and changes only the keys below these directories, so jobs with disjoint ones share
 	// their destinations. Each is relative to the source and ends in "/". They ascend, and none is inside another.
 	Directories   []string `protobuf:"bytes,700,rep,name=directories,proto3" json:"directories,omitempty"`
@@ -1076,6 +1081,20 @@ func (x *Selection) GetExisting() ExistingPolicy {
 func (x *Selection) GetConfirmMounts() bool {
 	if x != nil {
 		return x.ConfirmMounts
+	}
+	return false
+}
+
+func (x *Selection) GetCompleteOnly() bool {
+	if x != nil {
+		return x.CompleteOnly
+	}
+	return false
+}
+
+func (x *Selection) GetRequiresSentinels() bool {
+	if x != nil {
+		return x.RequiresSentinels
 	}
 	return false
 }
@@ -3939,7 +3958,7 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x14VerificationProgress\x12'\n" +
 	"\x0fobjects_checked\x18\x01 \x01(\x03R\x0eobjectsChecked\x12#\n" +
 	"\rbytes_checked\x18\x02 \x01(\x03R\fbytesChecked\x12!\n" +
-	"\fhas_findings\x18\x03 \x01(\bR\vhasFindings\"\xbc\x04\n" +
+	"\fhas_findings\x18\x03 \x01(\bR\vhasFindings\"\x92\x05\n" +
 	"\tSelection\x12,\n" +
 	"\x05rules\x18\x01 \x03(\v2\x16.hopcopy.v1.FilterRuleR\x05rules\x126\n" +
 	"\tfile_list\x18\x02 \x01(\v2\x19.hopcopy.v1.ListReferenceR\bfileList\x12>\n" +
@@ -3953,7 +3972,9 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"copy_links\x18\x1e \x01(\bR\tcopyLinks\x12#\n" +
 	"\rskip_archived\x18\x1f \x01(\bR\fskipArchived\x126\n" +
 	"\bexisting\x18  \x01(\x0e2\x1a.hopcopy.v1.ExistingPolicyR\bexisting\x12%\n" +
-	"\x0econfirm_mounts\x18! \x01(\bR\rconfirmMounts\x12!\n" +
+	"\x0econfirm_mounts\x18! \x01(\bR\rconfirmMounts\x12$\n" +
+	"\rcomplete_only\x18\xd8\x04 \x01(\bR\fcompleteOnly\x12.\n" +
+	"\x12requires_sentinels\x18\xd9\x04 \x01(\bR\x11requiresSentinels\x12!\n" +
 	"\vdirectories\x18\xbc\x05 \x03(\tR\vdirectories\"\xa1\x01\n" +
 	"\x0fSelectionReport\x12*\n" +
 	"\x11rule_match_counts\x18\x01 \x03(\x03R\x0fruleMatchCounts\x129\n" +

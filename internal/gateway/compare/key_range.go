@@ -171,6 +171,7 @@ func (m *rangeMatcher) matchEntries(ctx context.Context, matched *keyRange) erro
 				unrecordedMasks[entryIndex] |= 1 << index
 			}
 			setsMode := facts.Copy == decision.CopyUnmodified && state != decision.SourceRecent &&
+				state != decision.SourceIncomplete &&
 				decision.MaySetMode(facts, m.options)
 			if setsMode && inventory.needsModeInspection(&entry.Object) {
 				facts = decision.Facts{Source: state}
@@ -215,7 +216,10 @@ func (m *rangeMatcher) scheduleReads(matched *keyRange, unrecordedMasks []uint32
 
 func (m *rangeMatcher) classifySource(entry *manifest.Entry) decision.Source {
 	switch {
-	case entry.GetMask(decision.Inspect) != 0 && m.isTooRecent(&entry.Object):
+	case m.selection.GetCompleteOnly() && entry.HasReason(decision.Incomplete):
+		return decision.SourceIncomplete
+	case m.selection.GetCompleteOnly() && entry.HasReason(decision.TooRecent),
+		entry.GetMask(decision.Inspect) != 0 && m.isTooRecent(&entry.Object):
 		return decision.SourceRecent
 	case entry.Class == store.ClassOffline:
 		return decision.SourceArchived

@@ -19,7 +19,7 @@ func (c *Config) reportOutsideLinks(batches pipeline.Stream[[]manifest.Entry]) p
 		return batches(ctx, func(entries []manifest.Entry) error {
 			for i := 0; i < len(entries) && warningCount < maxLinkWarningCount; i++ {
 				link := &entries[i]
-				if link.Kind != store.KindSymlink {
+				if link.Kind != store.KindSymlink || isAwaitingSentinel(link) {
 					continue
 				}
 				content := make([]byte, link.Size)

@@ -16,6 +16,11 @@ func (c *Config) isTooRecent(object *store.Object) bool {
 	if !c.DeferAfter.IsZero() && object.ModTime.After(c.DeferAfter) {
 		return true
 	}
+	return c.isLaterSentinel(object)
+}
+
+// isLaterSentinel reports whether object is a sentinel that was written after the start of the listing.
+func (c *Config) isLaterSentinel(object *store.Object) bool {
 	if c.DeferSentinelsFrom.IsZero() || !c.PublishLast(object.Key) {
 		return false
 	}

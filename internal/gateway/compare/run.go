@@ -156,7 +156,7 @@ func Run(ctx context.Context, config Config) (final *wire.ListCheckpoint, err er
 	if err := config.checkResumedDirectories(ctx); err != nil {
 		return nil, err
 	}
-	batches := config.reportOutsideLinks(config.applyRules(config.selectEntries()))
+	batches := config.reportOutsideLinks(config.applyRules(config.markIncomplete(config.selectEntries())))
 	// With a checksum list, the listing may last until the source has been read.
 	if config.EmitSample != nil && len(config.Checkpoint.GetLastKey()) == 0 && config.ChecksumList == nil {
 		batches = config.sampleBatches(batches)
@@ -176,7 +176,7 @@ func Run(ctx context.Context, config Config) (final *wire.ListCheckpoint, err er
 			}
 			return matched, err
 		})
-	reconciled := config.addAbsentKeys(ranges)
+	reconciled := config.dropIncomplete(config.addAbsentKeys(ranges))
 	if config.IsDryRun {
 		reconciled = reconciler.failRejectedKeys(reconciled, config.ReadChecker, config.scaleWindow(maxPendingRangeCount))
 	}

@@ -28,7 +28,7 @@ func (c *Config) sampleBatches(batches pipeline.Stream[[]manifest.Entry]) pipeli
 		err := batches(ctx, func(entries []manifest.Entry) error {
 			batchCount++
 			for i := 0; i < len(entries) && batchCount <= maxSampledBatchCount; i++ {
-				if entry := &entries[i]; entry.GetMask(decision.Inspect) != 0 {
+				if entry := &entries[i]; entry.GetMask(decision.Inspect) != 0 && !isAwaitingSentinel(entry) {
 					objects = append(objects, buildSampledObject(entry.Size, computeFingerprint(c.Salt, &entry.Object, entry.Version)))
 					counter.AddObject(entry.Object, decision.Send)
 				}

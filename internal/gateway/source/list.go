@@ -312,6 +312,11 @@ func (s checkedSource) List(ctx context.Context, keys store.KeyRange) iter.Seq2[
 	}
 }
 
+// VisitChildren implements store.DirectoryLister.
+func (s checkedSource) VisitChildren(ctx context.Context, directory string, visit func(key string)) error {
+	return store.VisitChildren(ctx, s.Store, directory, visit)
+}
+
 func (s checkedSource) listObjects(ctx context.Context, keys store.KeyRange) iter.Seq2[store.Object, error] {
 	key := s.location.GetObjectKey()
 	if key == "" {

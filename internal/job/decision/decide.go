@@ -67,6 +67,8 @@ func decideListed(facts Facts, options Options) Decision {
 		return kept
 	case facts.Source == SourceRecent:
 		return Decision{Action: Defer, Reason: TooRecent}
+	case facts.Source == SourceIncomplete:
+		return Decision{Action: Defer, Reason: Incomplete}
 	case facts.Copy == CopyUnknown:
 		return Decision{Action: Inspect}
 	case isEqual:

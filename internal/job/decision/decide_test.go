@@ -26,7 +26,7 @@ func iterateOptions(yield func(Options) bool) {
 // iterateFacts yields every value of Facts, also those that no destination can report. outcome_test.go covers the
 // deliveries and deletions of the job's earlier passes.
 func iterateFacts(yield func(Facts) bool) {
-	for source := range SourceUnknown + 1 {
+	for source := range SourceIncomplete + 1 {
 		for state := range CopyUnreadable + 1 {
 			for provenance := range ProvenanceWritten + 1 {
 				for content := range ContentRecorded + 1 {
@@ -64,7 +64,7 @@ func iterateOutcomes() iter.Seq[outcome] {
 	}
 }
 
-func (o outcome) isListed() bool { return o.Source <= SourceArchived }
+func (o outcome) isListed() bool { return o.Source <= SourceArchived || o.Source == SourceIncomplete }
 
 func (o outcome) isRemoved() bool { return o.Source == SourceAbsent || o.Source == SourceUnmounted }
 
@@ -172,6 +172,13 @@ var invariants = []invariant{
 		func(o outcome) bool { return o.decided == Decision{Action: Omit} },
 	},
 	{
+		"a key of an incomplete directory is left to a later job, unless the destination has its version",
+		func(o outcome) bool { return o.Source == SourceIncomplete },
+		func(o outcome) bool {
+			return o.decided.Reason == Incomplete && o.hasAction(1<<Defer) || o.hasAction(1<<Keep)
+		},
+	},
+	{
 		"a key that cannot be read fails",
 		func(o outcome) bool { return o.Source == SourceUnreadable || o.Source == SourceVanished },
 		func(o outcome) bool { return o.decided.Action == Fail && o.decided.DescribeFailure(0) != "" },
@@ -228,7 +235,8 @@ var invariants = []invariant{
 	{
 		"equal content is never sent again, and never fails",
 		func(o outcome) bool {
-			return o.isListed() && o.Source != SourceRecent && o.Content >= ContentEqual && o.Copy != CopyUnknown &&
+			return o.isListed() && o.Source != SourceRecent && o.Source != SourceIncomplete && o.Content >= ContentEqual &&
+				o.Copy != CopyUnknown &&
 				!o.isAbsent()
 		},
 		func(o outcome) bool { return o.hasAction(1<<Keep|Recording) && !o.decided.HasOtherContent() },

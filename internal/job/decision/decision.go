@@ -136,9 +136,11 @@ const (
 
 	// OtherSource is other content that a job from another source was the last to write or verify.
 	OtherSource
+	// Incomplete is a deferred key without a sentinel in or above its directory. A manifest omits it if it is new.
+	Incomplete
 
 	// MaxReason is the highest Reason.
-	MaxReason = OtherSource
+	MaxReason = Incomplete
 )
 
 // A Decision is the outcome of one key at one destination.

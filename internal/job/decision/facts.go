@@ -24,6 +24,8 @@ const (
 	SourceUnmounted
 	// SourceUnknown is a key about which the listing says nothing, as below an unreadable directory.
 	SourceUnknown
+	// SourceIncomplete is a listed key of a job with --complete-only that has no sentinel in or above its directory.
+	SourceIncomplete
 )
 
 // Copy is the state of a key at the destination.

@@ -71,6 +71,10 @@ func ValidateDelivery(spec *hopcopyv1.JobSpec) error {
 		return errors.New("source.rules is set; only a destination has its own rules")
 	case math.IsNaN(seconds) || seconds < 0 || seconds > maxMinAge.Seconds():
 		return fmt.Errorf("--min-age is %v seconds, expected between zero and 100 years", seconds)
+	case selected.GetCompleteOnly() && len(selected.GetPublishLast()) == 0:
+		return errors.New("--complete-only and --watch need --publish-last, which names the sentinel of a complete directory")
+	case selected.GetRequiresSentinels() && (!selected.GetCompleteOnly() || len(selected.GetDirectories()) == 0):
+		return errors.New("selection.requires_sentinels needs complete_only and directories")
 	case selected.GetDeleteRemoved() && selected.GetFileList() != nil:
 		return errors.New("--delete needs a complete listing, and cannot be combined with --files-from")
 	case selected.GetConfirmMounts() && (!selected.GetDeleteRemoved() || !hasDirectorySource):

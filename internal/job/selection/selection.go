@@ -138,13 +138,15 @@ func FindDifference(a, b *hopcopyv1.Selection) string {
 		return "--archived"
 	case a.GetExisting() != b.GetExisting():
 		return "--existing"
+	case a.GetCompleteOnly() != b.GetCompleteOnly() || a.GetRequiresSentinels() != b.GetRequiresSentinels():
+		return "--complete-only or --watch"
 	}
 	return ""
 }
 
 // IsPartial reports whether selection can omit keys of the source.
 func IsPartial(selection *hopcopyv1.Selection) bool {
-	return hasKeyFilter(selection) || len(selection.GetDirectories()) > 0
+	return hasKeyFilter(selection) || len(selection.GetDirectories()) > 0 || selection.GetCompleteOnly()
 }
 
 // hasKeyFilter reports whether selection can omit keys of its directories.

@@ -73,6 +73,7 @@ func RunSuite(t *testing.T, config Config) {
 		{"ReplacedObjectFailsPinnedRead", testReplacedObject, true},
 		{"UnusualKeysArePreserved", testUnusualKeys, true},
 		{"ListingIsInByteOrder", testByteOrder, true},
+		{"ChildrenOfOneDirectoryAreVisited", testVisitChildren, true},
 		{"ConflictingKeysAreCopiedOrFailByName", testConflictingKeys, true},
 		{"PartsFromSeveralWritersAreCombined", testSharedUpload, false},
 		{"DuplicatePartDoesNotReplaceMissingPart", testMissingPart, false},

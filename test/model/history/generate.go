@@ -32,6 +32,9 @@ var flagChoices = []flagChoice{
 	{0.1, []string{"--assume-compression"}},
 }
 
+// completeOnlyProbability applies to each job with --publish-last.
+const completeOnlyProbability = 0.25
+
 // faults holds the actions that share one event's trigger.
 var faults = [][]string{
 	{"crash"},
@@ -99,7 +102,9 @@ const (
 // A generator draws the properties of a history first, so that each history exercises a few features in depth.
 type generator struct {
 	*rand.Rand
-	lines []string
+	// completeOnlyRand is separate, so that the option changes no other draw of a seed.
+	completeOnlyRand *rand.Rand
+	lines            []string
 	// buckets starts with the usual source, which its destinations follow.
 	buckets          []string
 	destinationCount int
@@ -121,6 +126,7 @@ type generator struct {
 // Generate returns the history of seed.
 func Generate(seed uint64) string {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0)), contentsByPath: map[string]string{}}
+	g.completeOnlyRand = rand.New(rand.NewPCG(seed, 600))
 	g.buckets = drawSubset(g, Buckets, len(Buckets))
 	g.destinationCount = drawElement(g, 1, 1, 2, 2, 3)
 	g.keys = drawSubset(g, keys, drawElement(g, 2, 2, 3, 3, 4, 6, 8))
@@ -338,6 +344,9 @@ func (g *generator) addCopy() {
 		if g.hasLine(filter) && !slices.ContainsFunc(words, hasFilter) && g.drawBool(0.9) {
 			words = append(words, filter+"+**")
 		}
+	}
+	if slices.Contains(words, "--publish-last") && g.completeOnlyRand.Float64() < completeOnlyProbability {
+		words = append(words, "--complete-only")
 	}
 	g.addLine(words...)
 	if g.hasLine(" hold") && g.drawBool(0.3) {

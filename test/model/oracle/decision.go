@@ -61,6 +61,8 @@ func (t *target) predictOutcomes() outcomeSet {
 		return outcomeIgnored
 	case source == nil:
 		return t.predictRemoval()
+	case t.isInCompleteDirectory() == no: // The report has the key only if the destination may have a record of it.
+		return outcomeIgnored | outcomeDeferred | t.predictDelivery()&(outcomePresent|outcomeConsumed)
 	}
 	outcomes := t.predictDelivery()
 	if source.IsArchived && !t.isSettled() {
@@ -75,7 +77,7 @@ func (t *target) predictOutcomes() outcomeSet {
 // isRecent reports whether --min-age defers the source object in a job that has ended at endTime.
 func (t *target) isRecent(endTime time.Time) certainty {
 	const timePrecision = time.Second
-	if t.job.MinAge == 0 || t.source.object == nil || !t.isSelected() {
+	if t.job.MinAge == 0 || t.source.object == nil || !t.isSelected() || t.isInCompleteDirectory() == no {
 		return no
 	}
 	// A version that a job has already delivered need not be deferred.

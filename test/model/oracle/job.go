@@ -154,7 +154,7 @@ func (t *target) wasAbsentAtSource() bool {
 }
 
 func (t *target) isContended() bool {
-	return t.isCopyContended || len(t.job.listSourceVersions(t.key)) > 1
+	return t.isCopyContended || len(t.job.listSourceVersions(t.key)) > 1 || t.isInCompleteDirectory() == maybe
 }
 
 // recordPossibleListing records what the job may do to the receipts if it lists the key in its present state.

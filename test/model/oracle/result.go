@@ -86,6 +86,9 @@ func (j *Job) checkDestination(root history.Path, result Result, isComplete bool
 	var allOutcomes outcomeSet
 	for _, t := range targets {
 		actual[t] = t.checkRow(result.RowsByPath[t.path])
+		if t.isWritten && t.isInCompleteDirectory() == no {
+			j.model.AddViolation("write in an incomplete directory", "%s", t.path)
+		}
 		if isComplete && actual[t] == outcomePending {
 			j.model.AddViolation("pending key after the end", "%s", t.path)
 		}
@@ -99,7 +102,9 @@ func (j *Job) checkDestination(root history.Path, result Result, isComplete bool
 		}
 	}
 	isPartial, hasMarker := result.IsPartialByRoot[root]
-	isRestricted := slices.ContainsFunc(targets, func(t *target) bool { return !t.isSelected() && !t.wasAbsentAtSource() })
+	isRestricted := slices.ContainsFunc(targets, func(t *target) bool {
+		return (!t.isSelected() || t.isInCompleteDirectory() == no) && !t.wasAbsentAtSource()
+	})
 	switch {
 	case result.State == StateDone && !hasMarker:
 		j.model.AddViolation("done without a marker", "%s", root)
