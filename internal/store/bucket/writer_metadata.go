@@ -83,6 +83,7 @@ func (w *writer) WriteRevocableMetadata(ctx context.Context, name string, conten
 		if stored, readErr := w.metadata.ReadMetadata(ctx, name); readErr == nil && bytes.Equal(stored, content) {
 			return w.fence.checkOpen(ctx)
 		}
+		return cmp.Or(w.fence.checkOpen(ctx), err) // A fence discards the upload.
 	}
 	return err
 }

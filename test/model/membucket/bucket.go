@@ -61,7 +61,7 @@ type Bucket struct {
 	service        *Service
 	objects        map[string]*Object
 	uploads        map[string]*upload
-	// sortedNames holds the keys of objects, or is nil after one was added or removed.
+	// sortedNames holds the keys of objects, or is nil before the first listing.
 	sortedNames []string
 }
 
@@ -159,8 +159,12 @@ func (b *Bucket) newObject(content []byte, attributes store.Attributes, partCoun
 
 func (b *Bucket) setObject(request *Request, name string, object *Object) {
 	old := b.objects[name]
-	if (old == nil) != (object == nil) {
-		b.sortedNames = nil
+	if index, exists := slices.BinarySearch(b.sortedNames, name); b.sortedNames != nil && exists != (object != nil) {
+		if exists {
+			b.sortedNames = slices.Delete(b.sortedNames, index, index+1)
+		} else {
+			b.sortedNames = slices.Insert(b.sortedNames, index, name)
+		}
 	}
 	if object != nil {
 		b.objects[name] = object
