@@ -66,22 +66,16 @@ func (m *Machine) HandlePlanResult(result PlanResult) {
 // maxRepeatedAdmissionCount allows for a request that precedes the other floor's claim of its VMs.
 const maxRepeatedAdmissionCount = 3
 
-// repeatsAdmission reports whether the first plan of a floor needs VMs that another floor was admitted on, as happens if
-// both were solved at the same time.
+// repeatsAdmission reports whether the first plan of a floor needs VMs that other jobs have been allocated while it
+// was solved.
 func repeatsAdmission(j *job, result PlanResult) bool {
 	if j.record.Phase != phaseAdmit || j.record.IsAdmitted || !j.getSpec().HasFloor() || result.Err != nil ||
 		j.controller.repeatedAdmissionCount >= maxRepeatedAdmissionCount {
 		return false
 	}
+	updateDemands(j.cluster)
 	for region, count := range result.Quote.Plan.CountVMsByRegion() {
-		reservedCount := 0
-		for _, other := range j.cluster.listActiveJobs() {
-			target := other.controller.planner.Target()
-			if other.getSpec().HasFloor() && other.record.Phase == phaseCopy && target != nil {
-				reservedCount += target.VMs[region]
-			}
-		}
-		if reservedCount > 0 && count+reservedCount > j.cluster.provider.getVMLimit(region) {
+		if count > max(getAllocation(j).CountLimit(region), 1) {
 			return true
 		}
 	}
@@ -210,7 +204,7 @@ func stopUnplannableJob(j *job, err error) {
 		j.end(
 			stateRefused,
 			selectCause(refusal.IsCapTooLow),
-			refusal.Reason+newShare(j, j.cluster.listActiveJobs()).DescribeCompetitor(),
+			refusal.Reason+describeCompetitor(j),
 		)
 	case replan.IsUnreachable(err):
 		j.pause(causeOther, refusal.Reason)

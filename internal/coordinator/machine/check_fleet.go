@@ -66,7 +66,7 @@ func countScanGateways(j *job, region string, runningTime, nextTime time.Duratio
 	// A lease is refunded, but the cap must cover it beside the requests of the scan.
 	affordableCount := min(max(budget, 0)/max(terms.VMPrice.ComputeCost(overhead)+j.terms.Allowances.Sum(), 1),
 		j.budget.ComputeUnspent()/2/max(j.terms.ComputeOpeningCost(region), 1))
-	limit := min(computeVMLimits(j, j.cluster.listActiveJobs())[region], 1+int(affordableCount))
+	limit := min(computeVMLimits(j)[region], 1+int(affordableCount))
 	keptCount := min(j.fleet.CountByRegion((*fleet.Gateway).IsServing)[region],
 		quote.CountScanVMs(runningTime+nextTime, 0, limit))
 	return max(keptCount, quote.CountScanVMs(runningTime, overhead, limit))

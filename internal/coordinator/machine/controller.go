@@ -50,8 +50,10 @@ type controller struct {
 	listingGatewayCount int
 	// repeatedAdmissionCount counts the results that repeatsAdmission has discarded.
 	repeatedAdmissionCount int
-	// lacksEndpointQuota caches the function of that name, because every other job's share depends on it.
-	lacksEndpointQuota bool
+	// hasGoal is set by the first updateGoal.
+	hasGoal bool
+	// awaitedRelays are the regions that goal would also have if other jobs left a VM there.
+	awaitedRelays []string
 }
 
 func newController(j *job, prices replan.Prices) *controller {
@@ -178,7 +180,7 @@ func (c *controller) buildSnapshot() replan.Snapshot {
 			return g.IsActive() || isInstant && g.State() == fleet.Booting && g.Age() < startupGracePeriod
 		}),
 		Serving:        j.fleet.CountByRegion((*fleet.Gateway).IsServing),
-		Limits:         computeVMLimits(j, j.cluster.listActiveJobs()),
+		Limits:         computeVMLimits(j),
 		ProviderLimits: computeProviderVMLimits(j),
 	}
 	if !j.record.IsAdmitted {
@@ -207,7 +209,7 @@ func (c *controller) runLoop() {
 		c.requestPlan()
 		c.updateGoal()
 	}
-	orders := limitToProviderQuotas(j, c.scaler.Reconcile(c.goal))
+	orders := orderVMs(j)
 	switch {
 	case j.cluster.provider.failure == nil:
 		j.outages.SetVMReason(orders.WaitReason)
@@ -218,7 +220,6 @@ func (c *controller) runLoop() {
 		j.outages.SetVMReason(fleet.DescribeWait(orders.First[0],
 			"the provider does not answer: "+j.cluster.provider.failure.Error()))
 	}
-	c.lacksEndpointQuota = lacksEndpointQuota(j)
 }
 
 func (c *controller) requestPlan() {
@@ -245,15 +246,16 @@ func (c *controller) updateGoal() {
 		CountAvailable:   func(region string) int { return countAvailableVMs(j, region) },
 		DescribeShortage: j.cluster.provider.describeShortage,
 		IsRelay:          func(region string) bool { return !j.getSpec().IsEndpointRegion(region) },
-		IsAccountFull:    func(region string) bool { return isAccountFull(j.cluster, region) },
+		IsAccountFull:    func(region string) bool { return isAccountFull(j, region) },
 	}
+	c.hasGoal, c.awaitedRelays = true, listAwaitedRelays(j)
 	c.spendRates = nil
 	if plan := c.getPlan(); plan != nil {
 		c.goal.InUse = plan.Message.CountVMsByRegion()
 		if target := c.planner.Target(); target != nil && target.WaitCause != "" {
 			// No plan replaces this one during the wait, so it must not keep other jobs' VMs.
 			c.goal.IsWaiting = true
-			limits := computeVMLimits(j, j.cluster.listActiveJobs())
+			limits := computeVMLimits(j)
 			for region, count := range c.goal.InUse {
 				c.goal.InUse[region] = min(count, limits[region])
 			}
@@ -302,6 +304,7 @@ func (c *controller) chooseTargets() map[string]int {
 	for _, region := range c.describeNetwork().FindMessageRelays(slices.Sorted(maps.Keys(targets)), canRelay) {
 		targets[region] = max(targets[region], 1)
 	}
+	dropSparesAboveAccountLimits(j, targets)
 	return targets
 }
 
@@ -333,7 +336,7 @@ func (c *controller) retainSurplusVMs(targets map[string]int) {
 		return
 	}
 	c.retention.RaiseTargets(targets, j.cluster.clock.Now(), duration, func(region string) int {
-		limits := computeVMLimits(j, j.cluster.listActiveJobs())
+		limits := computeVMLimits(j)
 		return min(j.fleet.CountByRegion((*fleet.Gateway).IsServing)[region], limits[region])
 	})
 }

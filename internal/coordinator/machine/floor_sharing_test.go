@@ -66,6 +66,17 @@ func TestJobWithADeadlineGetsItsVMsBackAfterAStateLoss(t *testing.T) {
 	s.requireDeadlineMet(id, pausedID)
 }
 
+func TestDeadlineIsMetAlthoughOrphanedVMsFillTheQuotaAfterAStateLoss(t *testing.T) {
+	s, id, pausedID := startBesidePausedJob(t, 0)
+	require.NoError(t, s.Machine.ResumeJob(pausedID, nil))
+	s.RunFor(time.Second)
+	require.Zero(t, s.Provider.OverLimitCount)
+	s.RestoreBackup(map[string][]byte{})
+	s.requireDeadlineMet(id, pausedID)
+	require.Positive(t, s.Provider.OverLimitCount)
+	require.Zero(t, s.CountEvents("floor_missed"), s.FormatEvents())
+}
+
 func TestOneOfTwoConcurrentDeadlinesThatNeedTheSameVMsIsRefused(t *testing.T) {
 	t.Parallel()
 	s := newSimulator(t, 1, profiletest.Mesh{

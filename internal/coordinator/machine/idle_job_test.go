@@ -49,7 +49,7 @@ func TestStatusOfAJobWithoutGatewaysIsRefreshed(t *testing.T) {
 	s := newQuotaScenario(t, 1, 0)
 	s.Machine.HandleCapacity(map[string]int{"source": 1, "west": 1, "cheap": 1})
 	s.submitDirectJob(100*units.GB, "source", "cheap")
-	s.startJob(10 * time.Second)
+	s.startJob(8 * time.Second) // At 9 s, east is separated, and the job queues for its other regions.
 	require.Contains(t, s.Jobs[s.id].Reason, "east: the provider has none")
 	s.Machine.HandleCapacity(map[string]int{"source": 1, "west": 1, "cheap": 1, "east": 1})
 	s.RunFor(20 * time.Second)
@@ -57,14 +57,25 @@ func TestStatusOfAJobWithoutGatewaysIsRefreshed(t *testing.T) {
 	require.Greater(t, s.Jobs[s.id].ElapsedSeconds, 15.0)
 }
 
-func TestDeadlineIsRefusedIfTheAccountQuotaLeavesTooFewVMs(t *testing.T) {
-	s := newQuotaScenario(t, 4, 8)
-	s.submitDirectJob(mainJobBytes*4, "cheap", "spare")
-	s.RunFor(10 * time.Second)
-	require.Len(t, s.Provider.Running, 5)
-	s.data, s.spec = s.addDataset(170*units.GB, 200, computeCap(170*units.GB, 10))
-	s.spec.DeadlineSeconds = 100
-	s.runJob(refused)
+func TestDeadlineGetsTheAccountQuotaOfAnOrdinaryJobButNotOfAHighPriorityJob(t *testing.T) {
+	for name, expected := range map[string]hopcopyv1.JobState{"ordinary": done, "high priority": refused} {
+		t.Run(name, func(t *testing.T) {
+			s := newQuotaScenario(t, 4, 8)
+			data, spec := s.AddDataset("cheap", "spare")
+			for range 100 {
+				data.AddObject(mainJobBytes/25, 1, 1)
+			}
+			spec.MaxCostNanodollars = new(int64(computeCap(mainJobBytes*4, 10)))
+			spec.Strategy, spec.HighPriority = "direct", expected == refused
+			s.submitJob(spec)
+			s.RunFor(10 * time.Second)
+			require.Len(t, s.Provider.Running, 5)
+			s.data, s.spec = s.addDataset(170*units.GB, 200, computeCap(170*units.GB, 10))
+			s.spec.DeadlineSeconds = 100
+			require.Less(t, s.runJob(expected).ElapsedSeconds, s.spec.DeadlineSeconds)
+			require.Zero(t, s.Provider.OverLimitCount)
+		})
+	}
 }
 
 func TestRunningGatewaysFollowAChangeOfTheCompression(t *testing.T) {

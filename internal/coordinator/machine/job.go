@@ -10,6 +10,7 @@ import (
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/activity"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/allocation"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/dispatch"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/fleet"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/funding"
@@ -70,8 +71,12 @@ type job struct {
 	outbox     *outbox.Outbox
 	rangeWait  ownership.Wait
 
-	// predecessor is the job to which this one has given its VMs in this term, or nil.
-	predecessor *job
+	// demand and allocation are nil while the job is idle.
+	demand     *allocation.Demand
+	allocation *allocation.Allocation
+	// In this term, requeueTime is when a time slice of the job last ended, and dequeueTime when it last got its
+	// minimum fleet. Ticks do not reconcile it before wakeTime.
+	requeueTime, dequeueTime, wakeTime time.Time
 
 	needsReconcile             bool
 	phaseStart, lastCollection time.Time
@@ -94,6 +99,7 @@ func newJob(c *cluster, record *wire.JobRecord) *job {
 		outbox:         outbox.New(record),
 		needsReconcile: true,
 		phaseStart:     c.clock.Now(),
+		dequeueTime:    c.clock.Now(),
 	}
 	j.checkpoint = funding.NewCheckpoint(j.ledger, c.clock, c.requestPricer.PriceMark(j.getSpec()), j.billCharge)
 	j.cap = spendcap.New(c.monthlyBudget, record, j.ledger, j.checkpoint)

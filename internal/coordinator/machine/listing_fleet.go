@@ -29,7 +29,7 @@ func raiseListingTargets(j *job, targets map[string]int) {
 	for _, region := range spec.ListEndpointRegions() {
 		leaseCost += float64(counts[region]) * float64(j.terms.ComputeOpeningCost(region))
 	}
-	limits := computeVMLimits(j, j.cluster.listActiveJobs())
+	limits := computeVMLimits(j)
 	maxCount := float64(limits[spec.Source.Region])
 	if leaseCost > 0 {
 		maxCount = min(maxCount, 1+maxListingLeaseShare*float64(j.budget.ComputeUnspent())/leaseCost)

@@ -104,6 +104,7 @@ func New(config Config, seed [32]byte, now time.Time) *Machine {
 		ids:      idGenerator{rand.NewChaCha8(seed)},
 	}
 	c.provider = &providerView{terms: c.terms, clock: c.clock, table: c.jobTable, output: &c.output}
+	c.provider.updateQuotas()
 	c.monthlyBudget = &spendcap.MonthlyBudget{
 		Amount: config.MonthlyBudget, ExternalSpend: config.Rental.Coordinator.ExternalSpend,
 		Caps: c.iterateCaps, Clock: c.clock,
@@ -134,10 +135,13 @@ func (m *Machine) SetSuspended(isSuspended bool) {
 
 // HandleTick makes the next Flush check all timeouts.
 func (m *Machine) HandleTick() {
+	now := m.cluster.clock.Now()
 	for _, j := range m.cluster.jobs {
-		if !j.isIdle() || j.isStopUnrecorded() || !j.checkpoint.IsDurable() || j.storage.IsProvisional() {
+		switch {
+		case now.Before(j.wakeTime):
+		case !j.isIdle() || j.isStopUnrecorded() || !j.checkpoint.IsDurable() || j.storage.IsProvisional():
 			j.needsReconcile = true
-		} else {
+		default:
 			collectIfExpired(j)
 			emitNotification(j)
 		}
@@ -148,20 +152,28 @@ func (m *Machine) HandleTick() {
 func (m *Machine) CountPendingWrites() int {
 	count := 0
 	for _, j := range m.cluster.jobs {
-		count += j.dispatcher.Queue.Table.CountChanges()
+		if j.needsReconcile {
+			count += j.dispatcher.Queue.Table.CountChanges()
+		}
 	}
 	return count
 }
 
 // Flush makes all decisions that follow from the events so far, and returns their effects.
 func (m *Machine) Flush() Output {
+	updateDemands(m.cluster)
+	refreshAllocations(m.cluster)
 	for _, j := range m.cluster.jobs {
 		if j.needsReconcile {
 			j.needsReconcile = false
 			j.reconcile()
+			if j.demand != nil {
+				updateDemand(j)
+			}
 			emitGatewayMessages(j)
 			emitNotification(j)
 			emitWrites(j)
+			j.wakeTime = computeWakeTime(j)
 		}
 	}
 	output := m.cluster.output

@@ -1,8 +1,6 @@
 package machine
 
 import (
-	"slices"
-
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/outage"
 )
@@ -61,23 +59,4 @@ func observeOutage(j *job) *outage.Observation {
 		o.WorkCount += g.Record.Counters.GetRequestCount() + g.Record.Counters.GetReceivedBytes()
 	}
 	return o
-}
-
-// isQueued reports whether the job waits, at no cost, only for other jobs to release their VMs or its keys.
-// A job that could not get its VMs even alone is not queued.
-func isQueued(j *job) bool {
-	if j.findRangeOwner() != nil {
-		return true
-	}
-	provider := j.cluster.provider
-	if len(j.fleet.Gateways()) > 0 || provider.failure != nil {
-		return false
-	}
-	regions := listNeededEndpoints(j)
-	hasNoVMs := func(region string) bool { return provider.getVMLimit(region) == 0 }
-	if slices.ContainsFunc(regions, hasNoVMs) || !fitsAccountQuotas(j.cluster, regions) {
-		return false
-	}
-	isFull := func(region string) bool { return countAvailableVMs(j, region) == 0 }
-	return slices.ContainsFunc(regions, isFull) || computeFreeAccountQuotas(j).FindShortage(regions) != ""
 }

@@ -36,7 +36,6 @@ func (j *job) reconcile() {
 	fleet.ApplyTimeouts(j.fleet)
 	stopForbiddenGateways(j)
 	restartIfLinkIsMissing(j)
-	forgetPredecessor(j)
 	j.fleet.Provider.ExpireStops(j.chooseStopTimeout())
 	if isReleased := j.rollback.ResolveUnverifiedSpend(); isReleased {
 		j.storage.AddChanges(storage.Status)
@@ -61,12 +60,12 @@ func (j *job) reconcile() {
 		}
 		if j.record.Phase == phase && j.needsGateways() && !j.cluster.isSuspended {
 			j.stopIfBlocked()
-			yieldToUrgentJob(j)
-			releaseBlockedFleet(j)
+			releaseVMsIfPreempted(j)
 		}
 		if j.record.Phase == phase {
 			break
 		}
+		updateDemand(j)
 	}
 	j.rollback.UpdateUnmarkedCharges(j.cluster.clock.Now())
 	emitMark(j)

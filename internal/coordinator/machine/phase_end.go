@@ -128,7 +128,6 @@ func (j *job) chooseStopTimeout() time.Duration {
 }
 
 func (j *job) stopGateways() {
-	j.controller.scaler.ReleaseClaims()
 	for _, g := range j.fleet.Gateways() {
 		g.Stop()
 	}

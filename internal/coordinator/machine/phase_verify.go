@@ -99,7 +99,7 @@ func chooseVerifyTargets(j *job) map[string]int {
 	region := j.getSpec().Source.Region
 	count := countScanGateways(j, region, estimateVerifyWork(j), 0, (j.budget.ComputeUnspent()-estimateVerifyCost(j))/2)
 	if scan := j.getVerifyScan(); len(scan.GetShards().GetShards()) > 0 || !scan.GetState().GetVerify().GetIsMeasured() {
-		limit := computeVMLimits(j, j.cluster.listActiveJobs())[region]
+		limit := computeVMLimits(j)[region]
 		count = max(count, min(j.fleet.CountByRegion((*fleet.Gateway).IsServing)[region], limit))
 	}
 	if j.controller.isFleetMinimal {

@@ -1,6 +1,7 @@
 package machine_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -137,8 +138,7 @@ func TestJobKeepsItsVMsIfAnotherCannotGiveWayToTheSameUrgentJob(t *testing.T) {
 	}
 }
 
-// The test passes only while its bug exists. The expected outcome is that the earlier job gives way.
-func TestKnownBug440UrgentJobWaitsIfTheNewestHolderCannotRestart(t *testing.T) {
+func TestEarlierJobGivesWayIfTheNewestHolderCannotRestart(t *testing.T) {
 	t.Parallel()
 	s := newSimulator(t, 1, profiletest.Mesh{
 		Names:  []string{"a", "b", "c", "d"},
@@ -168,10 +168,31 @@ func TestKnownBug440UrgentJobWaitsIfTheNewestHolderCannotRestart(t *testing.T) {
 	urgentID := s.submitJob(urgentSpec)
 
 	s.RunFor(20 * time.Second)
+	require.Equal(t, done, s.Jobs[urgentID].State, s.FormatEvents())
+	require.Equal(t, 1, s.CountEvents("preempted"), s.FormatEvents())
+	require.True(t, hasEvent(s.Jobs[holderIDs[0]], "preempted"), s.FormatEvents())
 	for _, id := range holderIDs {
-		require.Equal(t, running, s.Jobs[id].State, s.FormatEvents())
+		require.Equal(t, done, s.WaitForJob(id).State, s.FormatEvents())
 	}
-	require.Zero(t, s.CountEvents("preempted"), s.FormatEvents())
-	require.True(t, s.Jobs[urgentID].State.IsActive(), s.FormatEvents())
-	require.Equal(t, done, s.WaitForJob(urgentID).State, s.FormatEvents())
+}
+
+func hasEvent(job *hopcopyv1.Job, kind string) bool {
+	return slices.ContainsFunc(job.Events, func(event *hopcopyv1.Event) bool { return event.Kind == kind })
+}
+
+func TestLongJobGivesWayToSmallJobsOncePerTimeSlice(t *testing.T) {
+	s := newQuotaScenario(t, 1, 0)
+	s.startJob(5 * time.Second)
+	submitSmallJob := func() string { return s.submitOtherJob(units.GB, func(*hopcopyv1.JobSpec) {}) }
+	smallIDs := []string{submitSmallJob(), submitSmallJob()}
+	s.RunFor(110 * time.Second)
+	require.Zero(t, s.CountEvents("preempted"))
+	for _, id := range smallIDs {
+		require.Less(t, s.WaitForJob(id).ElapsedSeconds, 140.0, s.FormatEvents())
+	}
+	require.Equal(t, 1, s.CountEvents("preempted"))
+	s.RunFor(5 * time.Second)
+	require.InDelta(t, 120, s.WaitForJob(submitSmallJob()).ElapsedSeconds, 10, s.FormatEvents())
+	s.requireEnd(done)
+	require.EqualValues(t, mainJobBytes, s.data.SentBytes)
 }

@@ -2,8 +2,11 @@ package machine
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/allocation"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/funding"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/policy"
 )
@@ -23,16 +26,27 @@ type providerView struct {
 	// vmCounts is nil unless the provider states how many VMs each region has.
 	vmCounts      map[string]int
 	orphanRetries map[string]time.Time
+	// inheritedOrphanIDs are the orphans of the first listing with a VM that are still listed. It is nil before that one.
+	inheritedOrphanIDs []string
+	quotas             allocation.Quotas
+	// isAllocationStale is set when quotas or the demand of a job has changed.
+	isAllocationStale bool
+}
+
+func (p *providerView) updateQuotas() {
+	p.quotas = allocation.Quotas{}
+	for _, region := range p.terms.GetProfile().Regions {
+		quota := allocation.Quota{MaxVMs: region.MaxVMs, Provider: region.Provider, ProviderMaxVMs: region.ProviderMaxVMs}
+		if p.vmCounts != nil {
+			quota.MaxVMs = min(quota.MaxVMs, p.vmCounts[region.Name])
+		}
+		p.quotas[region.Name] = quota
+	}
+	p.isAllocationStale = true
 }
 
 // getVMLimit returns the number of VMs that all jobs together can rent in a region.
-func (p *providerView) getVMLimit(region string) int {
-	limit := p.terms.GetRegion(region).MaxVMs
-	if p.vmCounts != nil {
-		return min(limit, p.vmCounts[region])
-	}
-	return limit
-}
+func (p *providerView) getVMLimit(region string) int { return p.quotas[region].MaxVMs }
 
 // lacksHosts reports whether the provider states that it has no VM in region.
 func (p *providerView) lacksHosts(region string) bool {
@@ -67,7 +81,12 @@ func (p *providerView) HandleStopConfirmation(gatewayID string) {
 func (p *providerView) HandleProviderFailure(err error) { p.failure = err }
 
 // HandleCapacity limits plans and starts to the VMs that the provider has in each region.
-func (p *providerView) HandleCapacity(vmCounts map[string]int) { p.vmCounts = vmCounts }
+func (p *providerView) HandleCapacity(vmCounts map[string]int) {
+	if (vmCounts == nil) != (p.vmCounts == nil) || !maps.Equal(vmCounts, p.vmCounts) {
+		p.vmCounts = maps.Clone(vmCounts)
+		p.updateQuotas()
+	}
+}
 
 // HandleGatewayList applies the result of a Provisioner.ListGateways call that began at requestTime.
 func (p *providerView) HandleGatewayList(requestTime time.Time, gatewayIDs []string) {
@@ -87,8 +106,29 @@ func (p *providerView) HandleGatewayList(requestTime time.Time, gatewayIDs []str
 	}
 	p.orphanRetries = orphanRetries
 	p.failure = nil
-	for _, j := range p.table.listActiveJobs() {
-		j.fleet.Provider.ApplyListing(requestTime, isListed)
-		j.needsReconcile = true
+	p.trackInheritedOrphans(isListed)
+	for _, j := range p.table.jobs {
+		if len(j.fleet.Gateways()) > 0 {
+			j.fleet.Provider.ApplyListing(requestTime, isListed)
+			j.needsReconcile = true
+		}
+	}
+}
+
+// trackInheritedOrphans lifts the limits that refused starts have set, once the VMs of forgotten gateways no longer
+// occupy the quotas.
+func (p *providerView) trackInheritedOrphans(isListed map[string]bool) {
+	if p.inheritedOrphanIDs == nil && len(isListed) > 0 {
+		p.inheritedOrphanIDs = slices.AppendSeq([]string{}, maps.Keys(p.orphanRetries))
+	}
+	if len(p.inheritedOrphanIDs) == 0 {
+		return
+	}
+	p.inheritedOrphanIDs = slices.DeleteFunc(p.inheritedOrphanIDs, func(id string) bool { return !isListed[id] })
+	if len(p.inheritedOrphanIDs) == 0 {
+		for _, j := range p.table.listActiveJobs() {
+			j.fleet.Regions.ForgetShortages()
+			j.controller.isStale = true
+		}
 	}
 }

@@ -61,3 +61,24 @@ func TestSecondDeadlineIsRefusedAtOnceIfTheFirstNeedsTheVMs(t *testing.T) {
 		})
 	}
 }
+
+func TestQueuedJobsCauseABoundedRateOfWrites(t *testing.T) {
+	const queuedCount, duration = 300, time.Minute
+	s := newQuotaScenario(t, 1, 0)
+	s.startJob(5 * time.Second)
+	countWrites := func() int64 {
+		startCount := s.WriteCount
+		s.RunFor(duration)
+		return s.WriteCount - startCount
+	}
+	s.spec.MinGbps = 1 // It is never preempted.
+	s.submitJob(s.spec)
+	writeCount := countWrites()
+	for range queuedCount {
+		s.submitOtherJob(units.GB, func(*hopcopyv1.JobSpec) {})
+	}
+	s.RunFor(time.Second)
+	// Each refresh writes the job's record and its progress.
+	require.LessOrEqual(t, countWrites(), writeCount+2*10*int64(duration.Seconds()))
+	require.Len(t, s.Provider.UsedIDs, len(s.Provider.Running))
+}

@@ -49,23 +49,45 @@ func TestCancelWithoutAHostEndsAndCleansTheOtherDestination(t *testing.T) {
 	require.EqualValues(t, 0b10, s.data.FinishedMask)
 }
 
-func TestCancelDoesNotWaitForAnotherJob(t *testing.T) {
-	for name, otherMinGbps := range map[string]float64{"ordinary": 0, "floor": 1} {
+func TestCancelDoesNotWaitForAnOrdinaryJob(t *testing.T) {
+	s := newQuotaScenario(t, 1, 0)
+	s.startJob(5 * time.Second)
+	require.NoError(t, s.Machine.PauseJob(s.id))
+	s.requireEnd(paused)
+	otherID := s.submitOtherJob(mainJobBytes, func(*hopcopyv1.JobSpec) {})
+	s.RunFor(5 * time.Second)
+	require.NoError(t, s.Machine.CancelJob(s.id))
+	s.requireEnd(canceled)
+	require.EqualValues(t, allDestinations, s.data.FinishedMask, "the cleanup releases the destinations")
+	require.Equal(t, running, s.Jobs[otherID].State)
+	require.Equal(t, done, s.WaitForJob(otherID).State)
+}
+
+func TestCancelQueuesBehindAJobThatIsNotPreemptedAndThenReleasesItsDestinations(t *testing.T) {
+	for name, editSpec := range map[string]func(*hopcopyv1.JobSpec){
+		"floor": func(spec *hopcopyv1.JobSpec) { spec.MinGbps = 1 },
+		"tight cap": func(spec *hopcopyv1.JobSpec) {
+			spec.MaxCostNanodollars = new(int64(computeCap(mainJobBytes, 1.07)))
+		},
+	} {
 		t.Run(name, func(t *testing.T) {
 			s := newQuotaScenario(t, 1, 0)
+			s.Profile = s.Profile.EditRegions(func(region *profile.Region) { region.VMMinimumBilling = 10 * time.Minute })
+			s.ElectLeader()
 			s.startJob(5 * time.Second)
 			require.NoError(t, s.Machine.PauseJob(s.id))
 			s.requireEnd(paused)
-			otherID := s.submitOtherJob(mainJobBytes, func(spec *hopcopyv1.JobSpec) { spec.MinGbps = otherMinGbps })
+			otherID := s.submitOtherJob(mainJobBytes, editSpec)
 			s.RunFor(5 * time.Second)
 			require.NoError(t, s.Machine.CancelJob(s.id))
-			if reason := s.requireEnd(canceled).Reason; otherMinGbps > 0 {
-				require.Contains(t, reason, "staged data may remain")
-			} else {
-				require.EqualValues(t, allDestinations, s.data.FinishedMask, "the cleanup releases the destinations")
-			}
-			require.Equal(t, running, s.Jobs[otherID].State)
+			bill := s.Provider.ComputeBill(s.id)
+			s.RunFor(3 * time.Minute)
+			require.Contains(t, s.Jobs[s.id].Reason, "other jobs use all 1")
+			require.Equal(t, bill, s.Provider.ComputeBill(s.id), "a queued cleanup costs nothing")
 			require.Equal(t, done, s.WaitForJob(otherID).State)
+			require.Zero(t, s.CountEvents("preempted"))
+			require.NotContains(t, s.requireEnd(canceled).Reason, "staged data may remain")
+			require.EqualValues(t, allDestinations, s.data.FinishedMask, "a finish task removes the owner record")
 		})
 	}
 }

@@ -93,13 +93,21 @@ func (f *Fleet) CountByRegion(isMatch func(*Gateway) bool) map[string]int {
 // CountRented returns the number of VMs that occupy the quota of region.
 func (f *Fleet) CountRented(region string) (count int) {
 	for _, g := range f.gateways {
-		// A lost host cannot confirm its stop, and is already missing from the quota.
-		hasLeftPool := f.UsesHostPool && g.state == Releasing && !g.vm.absentSince.IsZero()
-		if g.Region == region && !hasLeftPool {
+		if g.Region == region && g.occupiesQuota() {
 			count++
 		}
 	}
 	return count
+}
+
+// CountRentedByRegion returns CountRented of each region that has a VM.
+func (f *Fleet) CountRentedByRegion() map[string]int {
+	return f.CountByRegion((*Gateway).occupiesQuota)
+}
+
+// occupiesQuota is false for a lost host, which cannot confirm its stop and is already missing from the quota.
+func (g *Gateway) occupiesQuota() bool {
+	return !g.fleet.UsesHostPool || g.state != Releasing || g.vm.absentSince.IsZero()
 }
 
 // AverageMeasuredCores returns, by region, the mean over the active gateways that report their cores.

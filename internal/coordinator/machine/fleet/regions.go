@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -78,6 +79,11 @@ func (r *Regions) getHealth(region string) *regionHealth {
 
 // ForgetFailures makes all regions usable again.
 func (r *Regions) ForgetFailures() { clear(r.byName) }
+
+// ForgetShortages lifts the limits of the regions that have refused a start.
+func (r *Regions) ForgetShortages() {
+	maps.DeleteFunc(r.byName, func(_ string, health *regionHealth) bool { return !health.lastShortage.IsZero() })
+}
 
 // EstimateBootTime returns the profile's boot time of region, or the measured one if that is longer.
 func (r *Regions) EstimateBootTime(region string) time.Duration {

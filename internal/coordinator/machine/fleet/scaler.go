@@ -24,7 +24,7 @@ type Goal struct {
 	Targets map[string]int
 	// InUse holds the VMs that the routes in force need. They are kept even above the targets.
 	InUse map[string]int
-	// CountAvailable returns the VMs of a region that no other job holds or claims.
+	// CountAvailable returns the VMs of a region that the job may hold.
 	CountAvailable func(region string) int
 	// DescribeShortage says why a region has none.
 	DescribeShortage func(region string) string
@@ -51,22 +51,12 @@ type Orders struct {
 // Scaler moves a fleet toward a goal.
 type Scaler struct {
 	fleet *Fleet
-	// claims is the part of the targets that other jobs must leave free, even while a gateway is being replaced.
-	claims map[string]int
 	// surplusSince holds since when each region has had more gateways than it needs.
 	surplusSince map[string]time.Time
 }
 
-// NewScaler returns a scaler that claims no VM.
+// NewScaler returns the scaler of f.
 func NewScaler(f *Fleet) *Scaler { return &Scaler{fleet: f} }
-
-// CountHeld returns the VMs of region that the job rents or claims.
-func (s *Scaler) CountHeld(region string) int {
-	return max(s.claims[region], s.fleet.CountRented(region))
-}
-
-// ReleaseClaims lets other jobs have the VMs that this one does not rent.
-func (s *Scaler) ReleaseClaims() { s.claims = nil }
 
 // ReplaceStraggler drains a slow gateway, unless one was just replaced in its region. It reports whether it did.
 func (s *Scaler) ReplaceStraggler(g *Gateway) bool {
@@ -87,22 +77,20 @@ func (s *Scaler) Reconcile(goal Goal) (orders Orders) {
 	s.releaseUnusable(goal, serving)
 	s.retireSurplus(goal, serving)
 	if maps.Equal(serving, goal.Targets) && !s.fleet.Contains((*Gateway).IsBooting) {
-		s.claims = goal.Targets
 		return orders
 	}
-	// VMs are claimed in all target regions or in none, so that waiting jobs cannot deadlock.
+	// No VM is rented while a target region has none, because it would be idle.
 	regions := slices.Sorted(maps.Keys(goal.Targets))
-	s.claims = map[string]int{}
+	counts := map[string]int{}
 	for _, region := range regions {
-		s.claims[region] = min(goal.Targets[region], goal.CountAvailable(region))
-		if s.claims[region] == 0 && serving[region] == 0 {
-			s.claims = nil
+		counts[region] = min(goal.Targets[region], goal.CountAvailable(region))
+		if counts[region] == 0 && serving[region] == 0 {
 			return Orders{WaitReason: DescribeWait(region, goal.DescribeShortage(region))}
 		}
 	}
 	startable := map[string]int{}
 	for _, region := range regions {
-		startable[region] = min(s.claims[region]-serving[region], s.countStartable(goal, region))
+		startable[region] = min(counts[region]-serving[region], s.countStartable(goal, region))
 		if cause := s.fleet.Regions.describeFailure(region); cause != "" && s.fleet.FindActive(region) == nil &&
 			!s.fleet.Regions.getHealth(region).isIsolated {
 			orders.WaitReason = DescribeWait(region, cause)
@@ -116,7 +104,7 @@ func (s *Scaler) Reconcile(goal Goal) (orders Orders) {
 	for {
 		best := ""
 		for _, region := range regions {
-			if startable[region] > 0 && (best == "" || serving[region]*s.claims[best] < serving[best]*s.claims[region]) {
+			if startable[region] > 0 && (best == "" || serving[region]*counts[best] < serving[best]*counts[region]) {
 				best = region
 			}
 		}

@@ -111,7 +111,7 @@ func (m *Monitor) Update(o *Observation) Decision {
 		m.start = o.Clock.Now() // The wait for other jobs does not count against the start of a VM.
 	}
 	m.wasQueued = o.IsQueued
-	if o.IsQueued && !o.IsCleaningUp {
+	if o.IsQueued {
 		m.start = o.Clock.Now()
 		return Decision{HasStartedWaiting: !wasWaiting}
 	}
@@ -166,8 +166,6 @@ func (m *Monitor) computeRetryTimeout(o *Observation) time.Duration {
 	switch {
 	case !o.IsCleaningUp:
 		return timeout
-	case o.IsQueued: // Other jobs are giving up a VM, or may be about to end.
-		return o.Timers.ComputeDefaultRetryTime(0)
 	case m.vmReason != "":
 		return min(timeout, o.Timers.Persistence)
 	default:

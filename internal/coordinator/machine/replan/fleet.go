@@ -336,7 +336,7 @@ func shrinkWhileWaiting(r *Request, target *Target, refusal error) {
 func keepFleetUnlessImproved(
 	r *Request, candidate *quote.Quote, capacities estimator.Capacities, compute func(quote.Request) (*quote.Quote, error),
 ) *quote.Quote {
-	if !isWithin(r.target.requiredVMs, r.vms.Limits) {
+	if !r.isWithinLimits(r.target.requiredVMs) {
 		return candidate
 	}
 	request := fixFleet(r.buildQuoteRequest(capacities), r.target.requiredVMs)

@@ -105,7 +105,7 @@ func findMostProfitableTarget(r *Request, q *quote.Quote, capacities estimator.C
 
 // findPlanForCurrentFleet returns a plan within rates for the fleet in force, or nil.
 func findPlanForCurrentFleet(r *Request, request quote.Request, rates rateRange) *quote.Quote {
-	if !isWithin(r.target.requiredVMs, r.vms.Limits) {
+	if !r.isWithinLimits(r.target.requiredVMs) {
 		return nil
 	}
 	request = fixFleet(request, r.target.requiredVMs)

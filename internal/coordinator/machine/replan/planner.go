@@ -163,7 +163,7 @@ func (p *Planner) isFleetDue(now Snapshot) bool {
 		mayNeedDetour && before.Present.OutageCount < after.Present.OutageCount ||
 		p.target.hasProfitableDetour && before.Present.OutageCount > after.Present.OutageCount ||
 		before.FaultFree.Endpoint != after.FaultFree.Endpoint ||
-		p.target.WaitCause != "" && !maps.Equal(last.VMs.ProviderLimits, now.VMs.ProviderLimits) ||
+		!maps.Equal(last.VMs.ProviderLimits, now.VMs.ProviderLimits) ||
 		!maps.Equal(before.TrialVMs, after.TrialVMs) || !maps.Equal(last.VMs.Limits, now.VMs.Limits) {
 		return true
 	}

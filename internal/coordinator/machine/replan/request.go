@@ -205,6 +205,17 @@ func (r *Request) applyEndpointLimit(request *quote.Request, limit *estimator.En
 	(*rates)[region] = min(wireRate, r.estimates.GetPortProbe(port).Rate)
 }
 
+// isWithinLimits reports whether the job may have vms in each region and at each provider.
+func (r *Request) isWithinLimits(vms map[string]int) bool {
+	providerCounts := map[string]int{}
+	for _, region := range r.job.Quote.Profile.Regions {
+		if _, hasQuota := r.job.Quote.ProviderVMLimits[region.Provider]; hasQuota {
+			providerCounts[region.Provider] += vms[region.Name]
+		}
+	}
+	return isWithin(vms, r.vms.Limits) && isWithin(providerCounts, r.job.Quote.ProviderVMLimits)
+}
+
 // fixFleet makes request pay for, and use at most, vms.
 func fixFleet(request quote.Request, vms map[string]int) quote.Request {
 	request.VMLimits = make(map[string]int, len(request.Profile.Regions))
