@@ -63,7 +63,7 @@ func refreshAllocations(c *cluster) {
 			j.controller.isStale = true
 			j.storage.AddChanges(storage.Status)
 		}
-		j.allocation = &allocations[index]
+		j.allocation = allocations[index]
 	}
 }
 

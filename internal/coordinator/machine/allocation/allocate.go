@@ -29,19 +29,20 @@ type grant struct {
 //
 // It guarantees VMs in the order of the steps below, and each step takes only what the earlier ones have left. A job
 // that holds no VM gets its minimum fleet whole or not at all. What remains is surplus; see pool.countLimit.
-func AllocateVMs(quotas Quotas, demands []*Demand) []Allocation {
+func AllocateVMs(quotas Quotas, demands []*Demand) []*Allocation {
 	a := &allocator{pools: newPoolTable(quotas)}
-	allocations := make([]Allocation, len(demands))
-	a.addJobs(allocations, demands)
+	allocations := a.addJobs(demands)
 	a.findJobsInTurn()
 
 	a.grantRunningEndpoints()
 	a.startQueuedJobs(func(d *Demand) bool { return d.Priority == PriorityCleanup })
-	a.grantFloors()
+	a.grantFloors(func(d *Demand) map[string]int { return d.Held })
+	a.grantRelays(func(d *Demand) bool { return !d.isPreemptible() })
+	a.grantFloors(func(d *Demand) map[string]int { return d.Targets })
+	a.startQueuedFloors()
 	a.startQueuedJobs(func(d *Demand) bool { return d.Priority == PriorityHigh })
-	a.grantRelays(PriorityCleanup, PriorityHigh)
 	a.withholdHighPriorityTargets()
-	a.grantRelays(PriorityFloor, PriorityOrdinary)
+	a.grantRelays((*Demand).isPreemptible)
 	a.resolveBlockedJobs()
 	a.startQueuedJobs(func(*Demand) bool { return true })
 
@@ -53,10 +54,11 @@ func compareRank(a, b *Allocation) int {
 	return cmp.Or(cmp.Compare(b.demand.Priority, a.demand.Priority), cmp.Compare(a.queueIndex, b.queueIndex))
 }
 
-func (a *allocator) addJobs(allocations []Allocation, demands []*Demand) {
+func (a *allocator) addJobs(demands []*Demand) []*Allocation {
+	allocations := make([]*Allocation, len(demands))
 	for index, demand := range demands {
-		job := &allocations[index]
-		*job = Allocation{demand: demand, queueIndex: index, pools: a.pools}
+		job := &Allocation{demand: demand, queueIndex: index, pools: a.pools}
+		allocations[index] = job
 		if !demand.isRunning() {
 			job.minimum = a.pools.listNeeds(demand.Endpoints...)
 			if short := findShortage(job.minimum, func(p *pool) int { return p.quota }); short != nil {
@@ -77,6 +79,7 @@ func (a *allocator) addJobs(allocations []Allocation, demands []*Demand) {
 	slices.SortFunc(a.queued, compareRank)
 	a.yielding = slices.DeleteFunc(slices.Clone(a.running), func(job *Allocation) bool { return !job.demand.CanRestart })
 	slices.Reverse(a.yielding)
+	return allocations
 }
 
 func (a *allocator) addTargets(job *Allocation) {
@@ -159,41 +162,41 @@ func (a *allocator) grantRunningEndpoints() {
 
 func (a *allocator) hasQuota(region string) bool { return a.pools.getPools(region).region.quota > 0 }
 
-// grantFloors gives each admitted floor what it holds of its targets, and then the rest. A floor that is resumed thus
-// takes no VM from one that was admitted during its pause.
-func (a *allocator) grantFloors() {
-	grantTargets := func(job *Allocation, counts map[string]int) {
-		if !job.demand.KeepsTargets || job.Status != StatusGranted {
-			return
-		}
-		for _, region := range slices.Sorted(maps.Keys(counts)) {
-			for job.guarantees[region] < min(counts[region], job.demand.Targets[region]) && a.grantVMs(job, region) {
-			}
-		}
-	}
+// grantFloors gives each running admitted floor its targets, up to selectCounts. Held VMs come first, so that a floor
+// that is resumed takes none from one that was admitted during its pause.
+func (a *allocator) grantFloors(selectCounts func(*Demand) map[string]int) {
 	for _, job := range a.running {
-		grantTargets(job, job.demand.Held)
+		a.grantTargets(job, selectCounts(job.demand))
 	}
-	for _, job := range a.running {
-		grantTargets(job, job.demand.Targets)
-	}
+}
+
+func (a *allocator) startQueuedFloors() {
 	for _, job := range a.queued {
 		if job.demand.KeepsTargets {
 			a.startQueuedJob(job)
-			grantTargets(job, job.demand.Targets)
+			a.grantTargets(job, job.demand.Targets)
 		}
 	}
 }
 
-// grantRelays guarantees the running jobs of priorities one VM in each relay region. Within a priority, holders keep
-// theirs.
-func (a *allocator) grantRelays(priorities ...Priority) {
-	for _, priority := range priorities {
-		for _, isHeld := range []bool{true, false} {
-			for _, job := range a.running {
-				if job.demand.Priority == priority && job.Status == StatusGranted {
-					a.grantJobRelays(job, isHeld)
-				}
+func (a *allocator) grantTargets(job *Allocation, maxCounts map[string]int) {
+	if !job.demand.KeepsTargets || job.Status != StatusGranted {
+		return
+	}
+	for _, region := range slices.Sorted(maps.Keys(maxCounts)) {
+		for range min(maxCounts[region], job.demand.Targets[region]) - job.guarantees[region] {
+			a.grantVMs(job, region)
+		}
+	}
+}
+
+// grantRelays guarantees the selected running jobs one VM in each relay region. Holders keep theirs.
+// Only a job that could be preempted for a queued one loses a relay to it, or two jobs would take turns forever.
+func (a *allocator) grantRelays(isSelected func(*Demand) bool) {
+	for _, isHeld := range []bool{true, false} {
+		for _, job := range a.running {
+			if job.Status == StatusGranted && isSelected(job.demand) {
+				a.grantJobRelays(job, isHeld)
 			}
 		}
 	}
@@ -207,7 +210,9 @@ func (a *allocator) grantJobRelays(job *Allocation, isHeld bool) {
 		case !isDue:
 		case a.grantVMs(job, region):
 			for _, n := range a.pools.listNeeds(region) {
-				job.claims[n.pool].relayCount++
+				if job.demand.isPreemptible() {
+					job.claims[n.pool].relayCount++
+				}
 			}
 		default:
 			job.missingRelays = append(job.missingRelays, region)

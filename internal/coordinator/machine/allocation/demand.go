@@ -69,6 +69,9 @@ func (d *Demand) Equal(other *Demand) bool {
 
 func (d *Demand) isRunning() bool { return len(d.Held) > 0 }
 
+// isPreemptible reports whether the running job gives way to a high-priority one.
+func (d *Demand) isPreemptible() bool { return d.CanRestart && d.Priority == PriorityOrdinary }
+
 // yieldsTo reports whether the running job releases all VMs if queued needs them to start.
 func (d *Demand) yieldsTo(queued *Demand) bool {
 	return d.CanRestart && !d.HasFloor && queued.CanPreempt &&
