@@ -181,7 +181,9 @@ func hasEvent(job *hopcopyv1.Job, kind string) bool {
 }
 
 func TestLongJobGivesWayToSmallJobsOncePerTimeSlice(t *testing.T) {
+	const size = 2 * mainJobBytes
 	s := newQuotaScenario(t, 1, 0)
+	s.data, s.spec = s.addDataset(size, 200, computeCap(size, 10))
 	s.startJob(5 * time.Second)
 	submitSmallJob := func() string { return s.submitOtherJob(units.GB, func(*hopcopyv1.JobSpec) {}) }
 	smallIDs := []string{submitSmallJob(), submitSmallJob()}
@@ -194,5 +196,5 @@ func TestLongJobGivesWayToSmallJobsOncePerTimeSlice(t *testing.T) {
 	s.RunFor(5 * time.Second)
 	require.InDelta(t, 120, s.WaitForJob(submitSmallJob()).ElapsedSeconds, 10, s.FormatEvents())
 	s.requireEnd(done)
-	require.EqualValues(t, mainJobBytes, s.data.SentBytes)
+	require.EqualValues(t, size, s.data.SentBytes)
 }

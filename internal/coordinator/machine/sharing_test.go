@@ -63,7 +63,7 @@ func TestSecondDeadlineIsRefusedAtOnceIfTheFirstNeedsTheVMs(t *testing.T) {
 }
 
 func TestQueuedJobsCauseABoundedRateOfWrites(t *testing.T) {
-	const queuedCount, duration = 300, time.Minute
+	const queuedCount, duration = 200, 20 * time.Second
 	s := newQuotaScenario(t, 1, 0)
 	s.startJob(5 * time.Second)
 	countWrites := func() int64 {
@@ -71,14 +71,12 @@ func TestQueuedJobsCauseABoundedRateOfWrites(t *testing.T) {
 		s.RunFor(duration)
 		return s.WriteCount - startCount
 	}
-	s.spec.MinGbps = 1 // It is never preempted.
-	s.submitJob(s.spec)
 	writeCount := countWrites()
 	for range queuedCount {
 		s.submitOtherJob(units.GB, func(*hopcopyv1.JobSpec) {})
 	}
 	s.RunFor(time.Second)
-	// Each refresh writes the job's record and its progress.
-	require.LessOrEqual(t, countWrites(), writeCount+2*10*int64(duration.Seconds()))
+	// Each job is refreshed once, which writes its record and its progress. The running job's writes vary a little.
+	require.InDelta(t, writeCount+2*queuedCount, countWrites(), queuedCount/4)
 	require.Len(t, s.Provider.UsedIDs, len(s.Provider.Running))
 }

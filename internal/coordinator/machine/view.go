@@ -23,6 +23,9 @@ func buildSnapshot(j *job, isProvisional bool) Snapshot {
 	if !j.isIdle() {
 		addDiagnosis(j, view, measured)
 	}
+	if j.isCleaningUp() && isQueued(j) && j.outages.IsWaiting() {
+		view.Reason += sanitizeText("; its cleanup is " + j.outages.Reason().Text)
+	}
 	hideUnrecordedStop(j, view)
 	if j.hasUnmarkedCommand() { // A loss of the replicated state would undo a lower cap.
 		view.MaxCostNanodollars = max(view.MaxCostNanodollars, int64(j.checkpoint.Durable.MaxCost))
