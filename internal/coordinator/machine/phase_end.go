@@ -167,6 +167,7 @@ func (j *job) advanceRelease() {
 	}
 	j.storage.AddChanges(storage.ControlRecord)
 	j.setPhase(phaseIdle)
+	wakeRangeWaiters(j)
 	name := record.Outcome.Name()
 	message := fmt.Sprintf("job %s after spending %v: %s", name, j.ledger.Settled(), record.Job.Reason)
 	j.AddEvent(name, "%s", strings.TrimSuffix(message, ": "))

@@ -23,6 +23,8 @@ func waitForRange(j *job) bool {
 	if view := j.record.Job; view.AwaitedJobId != owner.GetId() {
 		if view.AwaitedJobId = owner.GetId(); owner == nil {
 			view.WaitEndTime = timestamppb.New(j.cluster.clock.Now())
+			j.phaseStart = j.cluster.clock.Now()
+			j.dispatcher.RecordProgress()
 		}
 		j.markRecordChanged()
 	}
@@ -37,6 +39,13 @@ func waitForRange(j *job) bool {
 	j.phaseStart = j.cluster.clock.Now()
 	j.dispatcher.RecordProgress()
 	return true
+}
+
+// wakeRangeWaiters makes the next Flush reconcile the jobs that wait for the idle job owner.
+func wakeRangeWaiters(owner *job) {
+	for _, j := range owner.cluster.jobs {
+		j.needsReconcile = j.needsReconcile || j.record.Job.AwaitedJobId == owner.id && !j.isIdle()
+	}
 }
 
 // chooseSubmitTime follows that of every other job, so that each leader restores the jobs in the same order.

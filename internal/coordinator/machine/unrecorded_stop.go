@@ -22,6 +22,7 @@ func publishRecordedStop(j *job) {
 		(isMarked || errors.Is(j.checkpoint.GetCurrentFailure(j.record.Outcome), funding.ErrMarkUnaffordable)) {
 		j.record.StateBeforeStop = stateUnspecified
 		j.isStopOverdue = false
+		wakeRangeWaiters(j)
 		j.markRecordChanged()
 	}
 }

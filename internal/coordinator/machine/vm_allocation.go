@@ -59,6 +59,9 @@ func refreshAllocations(c *cluster) {
 	allocations := allocation.AllocateVMs(c.provider.quotas, demands)
 	for index, j := range jobs {
 		if j.allocation != nil && j.allocation.Status != allocations[index].Status {
+			if j.allocation.Status == allocation.StatusQueued {
+				j.dispatcher.RecordProgress() // No timeout counts the time in the queue.
+			}
 			j.needsReconcile = true
 			j.controller.isStale = true
 			j.storage.AddChanges(storage.Status)
@@ -83,10 +86,11 @@ func getAllocation(j *job) *allocation.Allocation {
 	return j.allocation
 }
 
-// isQueued reports whether the job waits, at no cost, only for other jobs to release their VMs.
+// isQueued reports whether the job waits, at no cost, only for other jobs to release their VMs or its keys.
 // A job that could not get its VMs even alone is not queued.
 func isQueued(j *job) bool {
-	return j.needsGateways() && len(j.fleet.Gateways()) == 0 && getAllocation(j).Status == allocation.StatusQueued
+	return j.needsGateways() && len(j.fleet.Gateways()) == 0 &&
+		(j.findRangeOwner() != nil || getAllocation(j).Status == allocation.StatusQueued)
 }
 
 // computeWakeTime returns until when ticks need not reconcile j, because it is queued and has no timeout.

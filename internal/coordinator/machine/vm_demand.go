@@ -81,7 +81,7 @@ func listTargets(j *job) map[string]int {
 		}
 	}
 	switch {
-	case j.cluster.isSuspended:
+	case j.cluster.isSuspended || j.findRangeOwner() != nil:
 		return nil
 	case j.record.Phase == phaseDrain && j.record.Outcome.IsTerminal(), j.record.Phase == phaseFinish && !c.hasGoal:
 		addRegions(spec.ListDestinationRegions())
