@@ -23,3 +23,7 @@ Only a gateway of the job can write to its destination, and the region's quota h
 | At once, on the other job's VM | That job's floor, or its cap no longer pays for its completion |
 | After the other job, and the cancel waits | The cancel holds the destination and the budget for as long as that job runs, which is this bug's first symptom |
 | After the other job, and the cancel ends first | A job that has ended rents no VM, and its spend is final |
+
+## Closed
+
+The open case is fixed by [one allocator](one-allocator.md), which names the tests that replace the known-bug test.

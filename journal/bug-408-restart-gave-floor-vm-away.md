@@ -10,3 +10,7 @@
   reports `floor_missed`. In `TestKnownBug408DeadlineIsMissedIfOrphanedVMsFillTheQuotaAfterAStateLoss`, one start is refused, the waiting job
   is planned on the other VM, and a deadline of 64 s takes 92 s. That was seen only in the simulator. No fix was tried.
 - **Test:** `TestJobWithADeadlineGetsItsVMsBackAfterAStateLoss`, `TestOrdinaryJobRentsTheVMThatAnIdleFloorReleased`.
+
+## Closed
+
+The open case is fixed by [one allocator](one-allocator.md), which names the tests that replace the known-bug test.

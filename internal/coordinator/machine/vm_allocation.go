@@ -123,7 +123,8 @@ func orderVMs(j *job) fleet.Orders {
 
 func describeVMWait(j *job, region string) string {
 	cause := j.cluster.provider.describeShortage(region)
-	if quota := j.cluster.provider.quotas[region]; quota.ProviderMaxVMs > 0 && countAvailableVMs(j, region) > j.fleet.CountRented(region) {
+	if quota := j.cluster.provider.quotas[region]; quota.ProviderMaxVMs > 0 &&
+		countAvailableVMs(j, region) > j.fleet.CountRented(region) {
 		cause = fmt.Sprintf("the account at %s is at its limit of %d VMs", quota.Provider, quota.ProviderMaxVMs)
 	}
 	return fleet.DescribeWait(region, cause)

@@ -1,4 +1,4 @@
-package allocation_test
+package allocation
 
 import (
 	"fmt"
@@ -7,8 +7,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	. "github.com/hopcopy/hopcopy/internal/coordinator/machine/allocation"
 )
 
 var regions = []string{"a", "b", "c"}
