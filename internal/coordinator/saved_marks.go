@@ -9,6 +9,7 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/coordinator/workstore"
+	"github.com/hopcopy/hopcopy/internal/job/history"
 	"github.com/hopcopy/hopcopy/internal/job/identity"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/selection/keylist"
@@ -71,7 +72,7 @@ func WriteFinalMarks(ctx context.Context, workStoreURL string, jobs ...*hopcopyv
 func ListWorkDirectories() []string {
 	return []string{
 		path.Dir(manifest.FormatJobDirectory("")), path.Dir(keylist.FormatDirectory(&hopcopyv1.ListReference{})),
-		markDirectory, probeDirectory, claimDirectory, identity.MountDirectory, workstore.IdentityName,
+		markDirectory, probeDirectory, claimDirectory, identity.MountDirectory, history.Directory, workstore.IdentityName,
 		"witnesses", "mark-witnesses", // Only earlier releases write these.
 	}
 }

@@ -101,11 +101,11 @@ func TestStoreRequestsWaitForAGrant(t *testing.T) {
 	j.updateState(func() { g.directive.Grant = &wire.Grant{Sequence: sequence, Limit: 1e9} })
 	j.requireCompleteCopy(j.transferSegments(j.awaitSegments(taskID), false))
 	j.stopGateway("source")
-	// The listing of the objects and one segment file are writes.
+	// The listing of the objects, one segment file, and the intent and the outcomes of the sender's record are writes.
 	// The segment file and the object are read.
 	// If the temporary directory is not on "/", the records of the source's mounts are listed, and one is written.
 	mountCount := len(compare.ListMountNames(j.assignment.GetSpec(), []receipt.Receipt{{Key: "object"}}))
-	require.Equal(t, int64(2+2*mountCount)*j.assignment.GetWriteRequestPrice()+2*j.assignment.GetReadRequestPrice(),
+	require.Equal(t, int64(4+2*mountCount)*j.assignment.GetWriteRequestPrice()+2*j.assignment.GetReadRequestPrice(),
 		g.report.GetRequestSpent())
 	require.Greater(t, g.report.GetSpent(), g.report.GetRequestSpent())
 }

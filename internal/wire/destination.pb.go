@@ -112,7 +112,7 @@ type DestinationRequest struct {
 	//
 	//	*DestinationRequest_ListInventory
 	//	*DestinationRequest_InspectObjects
-	//	*DestinationRequest_CompleteUploads
+	//	*DestinationRequest_CompleteUpload
 	//	*DestinationRequest_AbortUpload
 	//	*DestinationRequest_WriteReceipts
 	//	*DestinationRequest_SetModeAndTime
@@ -189,10 +189,10 @@ func (x *DestinationRequest) GetInspectObjects() *InspectObjectsRequest {
 	return nil
 }
 
-func (x *DestinationRequest) GetCompleteUploads() *CompleteUploadsRequest {
+func (x *DestinationRequest) GetCompleteUpload() *CompleteUploadRequest {
 	if x != nil {
-		if x, ok := x.Kind.(*DestinationRequest_CompleteUploads); ok {
-			return x.CompleteUploads
+		if x, ok := x.Kind.(*DestinationRequest_CompleteUpload); ok {
+			return x.CompleteUpload
 		}
 	}
 	return nil
@@ -352,8 +352,8 @@ type DestinationRequest_InspectObjects struct {
 	InspectObjects *InspectObjectsRequest `protobuf:"bytes,2,opt,name=inspect_objects,json=inspectObjects,proto3,oneof"`
 }
 
-type DestinationRequest_CompleteUploads struct {
-	CompleteUploads *CompleteUploadsRequest `protobuf:"bytes,6,opt,name=complete_uploads,json=completeUploads,proto3,oneof"`
+type DestinationRequest_CompleteUpload struct {
+	CompleteUpload *CompleteUploadRequest `protobuf:"bytes,6,opt,name=complete_upload,json=completeUpload,proto3,oneof"`
 }
 
 type DestinationRequest_AbortUpload struct {
@@ -425,7 +425,7 @@ func (*DestinationRequest_ListInventory) isDestinationRequest_Kind() {}
 
 func (*DestinationRequest_InspectObjects) isDestinationRequest_Kind() {}
 
-func (*DestinationRequest_CompleteUploads) isDestinationRequest_Kind() {}
+func (*DestinationRequest_CompleteUpload) isDestinationRequest_Kind() {}
 
 func (*DestinationRequest_AbortUpload) isDestinationRequest_Kind() {}
 
@@ -881,31 +881,29 @@ func (x *RetireReceiptsRequest) GetSegment() []byte {
 	return nil
 }
 
-type CompleteUploadsRequest struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Uploads []*UploadReference     `protobuf:"bytes,1,rep,name=uploads,proto3" json:"uploads,omitempty"`
-	// An upload may replace a key that has a receipt, so each records an intent.
-	MayReplace bool `protobuf:"varint,2,opt,name=may_replace,json=mayReplace,proto3" json:"may_replace,omitempty"`
-	// If set, it is written unless an upload fails. Each upload has a receipt in it without a version, whose checksum may be zero.
-	Receipts      *WriteReceiptsRequest `protobuf:"bytes,3,opt,name=receipts,proto3" json:"receipts,omitempty"`
+type CompleteUploadRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Upload *UploadReference       `protobuf:"bytes,1,opt,name=upload,proto3" json:"upload,omitempty"`
+	// The upload may replace a key that has a receipt, so it records an intent.
+	MayReplace    bool `protobuf:"varint,2,opt,name=may_replace,json=mayReplace,proto3" json:"may_replace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *CompleteUploadsRequest) Reset() {
-	*x = CompleteUploadsRequest{}
+func (x *CompleteUploadRequest) Reset() {
+	*x = CompleteUploadRequest{}
 	mi := &file_wire_destination_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *CompleteUploadsRequest) String() string {
+func (x *CompleteUploadRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*CompleteUploadsRequest) ProtoMessage() {}
+func (*CompleteUploadRequest) ProtoMessage() {}
 
-func (x *CompleteUploadsRequest) ProtoReflect() protoreflect.Message {
+func (x *CompleteUploadRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_wire_destination_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -917,30 +915,23 @@ func (x *CompleteUploadsRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use CompleteUploadsRequest.ProtoReflect.Descriptor instead.
-func (*CompleteUploadsRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use CompleteUploadRequest.ProtoReflect.Descriptor instead.
+func (*CompleteUploadRequest) Descriptor() ([]byte, []int) {
 	return file_wire_destination_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *CompleteUploadsRequest) GetUploads() []*UploadReference {
+func (x *CompleteUploadRequest) GetUpload() *UploadReference {
 	if x != nil {
-		return x.Uploads
+		return x.Upload
 	}
 	return nil
 }
 
-func (x *CompleteUploadsRequest) GetMayReplace() bool {
+func (x *CompleteUploadRequest) GetMayReplace() bool {
 	if x != nil {
 		return x.MayReplace
 	}
 	return false
-}
-
-func (x *CompleteUploadsRequest) GetReceipts() *WriteReceiptsRequest {
-	if x != nil {
-		return x.Receipts
-	}
-	return nil
 }
 
 // UploadReference describes the source object of an upload.
@@ -1184,11 +1175,11 @@ type DestinationReply struct {
 	KeyPieces []*KeyPiece            `protobuf:"bytes,450,rep,name=key_pieces,json=keyPieces,proto3" json:"key_pieces,omitempty"`
 	// If set, the whole call or chunk failed and no other field is set.
 	Error *DestinationError `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
-	// The published version of each packed object in chunk order, or of each completed upload.
+	// The published version of each packed object in chunk order, or of the completed upload.
 	Versions [][]byte `protobuf:"bytes,2,rep,name=versions,proto3" json:"versions,omitempty"`
-	// The packed objects or uploads that were not published, by index in the chunk or request.
+	// The objects that were not published, by index in the chunk or request.
 	ObjectErrors map[uint32]*DestinationError `protobuf:"bytes,3,rep,name=object_errors,json=objectErrors,proto3" json:"object_errors,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// The concatenated checksums of the completed uploads.
+	// The checksum of the completed upload.
 	Checksum        []byte                  `protobuf:"bytes,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	Inventory       *ListInventoryResponse  `protobuf:"bytes,5,opt,name=inventory,proto3" json:"inventory,omitempty"`
 	Inspection      *InspectObjectsResponse `protobuf:"bytes,6,opt,name=inspection,proto3" json:"inspection,omitempty"`
@@ -1204,9 +1195,11 @@ type DestinationReply struct {
 	// For list_locks: the outermost directories whose sentinels the pass could not withdraw, up to a size limit.
 	LockedPrefixes [][]byte `protobuf:"bytes,44,rep,name=locked_prefixes,json=lockedPrefixes,proto3" json:"locked_prefixes,omitempty"`
 	// For a RetireReceiptsRequest or a partial WriteReceiptsRequest: the outcomes that its receipt file proves.
-	Counts        *v1.ObjectCounts `protobuf:"bytes,21,opt,name=counts,proto3" json:"counts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Counts *v1.ObjectCounts `protobuf:"bytes,21,opt,name=counts,proto3" json:"counts,omitempty"`
+	// For a RetireReceiptsRequest: the entries whose copies the job has deleted.
+	DeletedIndexes []uint32 `protobuf:"varint,620,rep,packed,name=deleted_indexes,json=deletedIndexes,proto3" json:"deleted_indexes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DestinationReply) Reset() {
@@ -1344,6 +1337,13 @@ func (x *DestinationReply) GetCounts() *v1.ObjectCounts {
 	return nil
 }
 
+func (x *DestinationReply) GetDeletedIndexes() []uint32 {
+	if x != nil {
+		return x.DeletedIndexes
+	}
+	return nil
+}
+
 type DestinationError struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	ErrorClass ErrorClass             `protobuf:"varint,1,opt,name=error_class,json=errorClass,proto3,enum=hopcopy.v1.ErrorClass" json:"error_class,omitempty"`
@@ -1410,12 +1410,12 @@ var File_wire_destination_proto protoreflect.FileDescriptor
 const file_wire_destination_proto_rawDesc = "" +
 	"\n" +
 	"\x16wire/destination.proto\x12\n" +
-	"hopcopy.v1\x1a\x14hopcopy/v1/job.proto\x1a\x12wire/compare.proto\x1a\x12wire/control.proto\x1a\x14wire/key_range.proto\x1a\x10wire/reuse.proto\"\x91\n" +
+	"hopcopy.v1\x1a\x14hopcopy/v1/job.proto\x1a\x12wire/compare.proto\x1a\x12wire/control.proto\x1a\x14wire/key_range.proto\x1a\x10wire/reuse.proto\"\x8e\n" +
 	"\n" +
 	"\x12DestinationRequest\x12I\n" +
 	"\x0elist_inventory\x18\x01 \x01(\v2 .hopcopy.v1.ListInventoryRequestH\x00R\rlistInventory\x12L\n" +
-	"\x0finspect_objects\x18\x02 \x01(\v2!.hopcopy.v1.InspectObjectsRequestH\x00R\x0einspectObjects\x12O\n" +
-	"\x10complete_uploads\x18\x06 \x01(\v2\".hopcopy.v1.CompleteUploadsRequestH\x00R\x0fcompleteUploads\x12@\n" +
+	"\x0finspect_objects\x18\x02 \x01(\v2!.hopcopy.v1.InspectObjectsRequestH\x00R\x0einspectObjects\x12L\n" +
+	"\x0fcomplete_upload\x18\x06 \x01(\v2!.hopcopy.v1.CompleteUploadRequestH\x00R\x0ecompleteUpload\x12@\n" +
 	"\fabort_upload\x18\x04 \x01(\v2\x1b.hopcopy.v1.UploadReferenceH\x00R\vabortUpload\x12I\n" +
 	"\x0ewrite_receipts\x18\x05 \x01(\v2 .hopcopy.v1.WriteReceiptsRequestH\x00R\rwriteReceipts\x12+\n" +
 	"\x11set_mode_and_time\x18\f \x01(\fH\x00R\x0esetModeAndTime\x12C\n" +
@@ -1462,12 +1462,11 @@ const file_wire_destination_proto_rawDesc = "" +
 	"\x0fhas_failed_keys\x18\x03 \x01(\bR\rhasFailedKeys\"V\n" +
 	"\x15RetireReceiptsRequest\x12#\n" +
 	"\rsegment_index\x18\x01 \x01(\x04R\fsegmentIndex\x12\x18\n" +
-	"\asegment\x18\x02 \x01(\fR\asegment\"\xae\x01\n" +
-	"\x16CompleteUploadsRequest\x125\n" +
-	"\auploads\x18\x01 \x03(\v2\x1b.hopcopy.v1.UploadReferenceR\auploads\x12\x1f\n" +
+	"\asegment\x18\x02 \x01(\fR\asegment\"m\n" +
+	"\x15CompleteUploadRequest\x123\n" +
+	"\x06upload\x18\x01 \x01(\v2\x1b.hopcopy.v1.UploadReferenceR\x06upload\x12\x1f\n" +
 	"\vmay_replace\x18\x02 \x01(\bR\n" +
-	"mayReplace\x12<\n" +
-	"\breceipts\x18\x03 \x01(\v2 .hopcopy.v1.WriteReceiptsRequestR\breceipts\"\xff\x02\n" +
+	"mayReplace\"\xff\x02\n" +
 	"\x0fUploadReference\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x18\n" +
@@ -1494,7 +1493,7 @@ const file_wire_destination_proto_rawDesc = "" +
 	" \x03(\tR\n" +
 	"mountNames\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\v \x01(\bR\tisPartialJ\x04\b\a\x10\b\"\xff\x06\n" +
+	"is_partial\x18\v \x01(\bR\tisPartialJ\x04\b\a\x10\b\"\xa9\a\n" +
 	"\x10DestinationReply\x124\n" +
 	"\n" +
 	"key_pieces\x18\xc2\x03 \x03(\v2\x14.hopcopy.v1.KeyPieceR\tkeyPieces\x122\n" +
@@ -1513,7 +1512,8 @@ const file_wire_destination_proto_rawDesc = "" +
 	"\rcommit_millis\x18x \x01(\rR\fcommitMillis\x12-\n" +
 	"\x12probed_directories\x18( \x03(\fR\x11probedDirectories\x12'\n" +
 	"\x0flocked_prefixes\x18, \x03(\fR\x0elockedPrefixes\x120\n" +
-	"\x06counts\x18\x15 \x01(\v2\x18.hopcopy.v1.ObjectCountsR\x06counts\x1a]\n" +
+	"\x06counts\x18\x15 \x01(\v2\x18.hopcopy.v1.ObjectCountsR\x06counts\x12(\n" +
+	"\x0fdeleted_indexes\x18\xec\x04 \x03(\rR\x0edeletedIndexes\x1a]\n" +
 	"\x11ObjectErrorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x122\n" +
 	"\x05value\x18\x02 \x01(\v2\x1c.hopcopy.v1.DestinationErrorR\x05value:\x028\x01\"\x85\x01\n" +
@@ -1559,7 +1559,7 @@ var file_wire_destination_proto_goTypes = []any{
 	(*MountSample)(nil),               // 6: hopcopy.v1.MountSample
 	(*RecordExpectationsRequest)(nil), // 7: hopcopy.v1.RecordExpectationsRequest
 	(*RetireReceiptsRequest)(nil),     // 8: hopcopy.v1.RetireReceiptsRequest
-	(*CompleteUploadsRequest)(nil),    // 9: hopcopy.v1.CompleteUploadsRequest
+	(*CompleteUploadRequest)(nil),     // 9: hopcopy.v1.CompleteUploadRequest
 	(*UploadReference)(nil),           // 10: hopcopy.v1.UploadReference
 	(*WriteReceiptsRequest)(nil),      // 11: hopcopy.v1.WriteReceiptsRequest
 	(*DestinationReply)(nil),          // 12: hopcopy.v1.DestinationReply
@@ -1583,7 +1583,7 @@ var file_wire_destination_proto_goTypes = []any{
 var file_wire_destination_proto_depIdxs = []int32{
 	15, // 0: hopcopy.v1.DestinationRequest.list_inventory:type_name -> hopcopy.v1.ListInventoryRequest
 	16, // 1: hopcopy.v1.DestinationRequest.inspect_objects:type_name -> hopcopy.v1.InspectObjectsRequest
-	9,  // 2: hopcopy.v1.DestinationRequest.complete_uploads:type_name -> hopcopy.v1.CompleteUploadsRequest
+	9,  // 2: hopcopy.v1.DestinationRequest.complete_upload:type_name -> hopcopy.v1.CompleteUploadRequest
 	10, // 3: hopcopy.v1.DestinationRequest.abort_upload:type_name -> hopcopy.v1.UploadReference
 	11, // 4: hopcopy.v1.DestinationRequest.write_receipts:type_name -> hopcopy.v1.WriteReceiptsRequest
 	17, // 5: hopcopy.v1.DestinationRequest.list_removed:type_name -> hopcopy.v1.ListRemovedRequest
@@ -1598,24 +1598,23 @@ var file_wire_destination_proto_depIdxs = []int32{
 	21, // 14: hopcopy.v1.DestinationRequest.token:type_name -> hopcopy.v1.FencingToken
 	22, // 15: hopcopy.v1.SplitKeysRequest.keys:type_name -> hopcopy.v1.KeyRange
 	6,  // 16: hopcopy.v1.ProbeDirectoriesRequest.samples:type_name -> hopcopy.v1.MountSample
-	10, // 17: hopcopy.v1.CompleteUploadsRequest.uploads:type_name -> hopcopy.v1.UploadReference
-	11, // 18: hopcopy.v1.CompleteUploadsRequest.receipts:type_name -> hopcopy.v1.WriteReceiptsRequest
-	23, // 19: hopcopy.v1.UploadReference.condition:type_name -> hopcopy.v1.PublishCondition
-	3,  // 20: hopcopy.v1.DestinationReply.key_pieces:type_name -> hopcopy.v1.KeyPiece
-	13, // 21: hopcopy.v1.DestinationReply.error:type_name -> hopcopy.v1.DestinationError
-	14, // 22: hopcopy.v1.DestinationReply.object_errors:type_name -> hopcopy.v1.DestinationReply.ObjectErrorsEntry
-	24, // 23: hopcopy.v1.DestinationReply.inventory:type_name -> hopcopy.v1.ListInventoryResponse
-	25, // 24: hopcopy.v1.DestinationReply.inspection:type_name -> hopcopy.v1.InspectObjectsResponse
-	26, // 25: hopcopy.v1.DestinationReply.removed:type_name -> hopcopy.v1.ListRemovedResponse
-	27, // 26: hopcopy.v1.DestinationReply.matching_objects:type_name -> hopcopy.v1.VerifiedObject
-	28, // 27: hopcopy.v1.DestinationReply.counts:type_name -> hopcopy.v1.ObjectCounts
-	0,  // 28: hopcopy.v1.DestinationError.error_class:type_name -> hopcopy.v1.ErrorClass
-	13, // 29: hopcopy.v1.DestinationReply.ObjectErrorsEntry.value:type_name -> hopcopy.v1.DestinationError
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	10, // 17: hopcopy.v1.CompleteUploadRequest.upload:type_name -> hopcopy.v1.UploadReference
+	23, // 18: hopcopy.v1.UploadReference.condition:type_name -> hopcopy.v1.PublishCondition
+	3,  // 19: hopcopy.v1.DestinationReply.key_pieces:type_name -> hopcopy.v1.KeyPiece
+	13, // 20: hopcopy.v1.DestinationReply.error:type_name -> hopcopy.v1.DestinationError
+	14, // 21: hopcopy.v1.DestinationReply.object_errors:type_name -> hopcopy.v1.DestinationReply.ObjectErrorsEntry
+	24, // 22: hopcopy.v1.DestinationReply.inventory:type_name -> hopcopy.v1.ListInventoryResponse
+	25, // 23: hopcopy.v1.DestinationReply.inspection:type_name -> hopcopy.v1.InspectObjectsResponse
+	26, // 24: hopcopy.v1.DestinationReply.removed:type_name -> hopcopy.v1.ListRemovedResponse
+	27, // 25: hopcopy.v1.DestinationReply.matching_objects:type_name -> hopcopy.v1.VerifiedObject
+	28, // 26: hopcopy.v1.DestinationReply.counts:type_name -> hopcopy.v1.ObjectCounts
+	0,  // 27: hopcopy.v1.DestinationError.error_class:type_name -> hopcopy.v1.ErrorClass
+	13, // 28: hopcopy.v1.DestinationReply.ObjectErrorsEntry.value:type_name -> hopcopy.v1.DestinationError
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_wire_destination_proto_init() }
@@ -1630,7 +1629,7 @@ func file_wire_destination_proto_init() {
 	file_wire_destination_proto_msgTypes[0].OneofWrappers = []any{
 		(*DestinationRequest_ListInventory)(nil),
 		(*DestinationRequest_InspectObjects)(nil),
-		(*DestinationRequest_CompleteUploads)(nil),
+		(*DestinationRequest_CompleteUpload)(nil),
 		(*DestinationRequest_AbortUpload)(nil),
 		(*DestinationRequest_WriteReceipts)(nil),
 		(*DestinationRequest_SetModeAndTime)(nil),

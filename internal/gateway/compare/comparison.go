@@ -33,6 +33,8 @@ type comparison struct {
 	hasCRC        func(expected string) (bool, error)
 	// readDigest is zero until hasChecksum has read the source object.
 	readDigest checksum.Digest
+	// hasReceiptChecksum is as in manifest.Entry, for the result of getChecksum.
+	hasReceiptChecksum bool
 }
 
 // decideCopies fails only the destinations whose comparison needs a source object that cannot be read.
@@ -66,6 +68,7 @@ func (c *comparison) decideCopies(ctx context.Context) error {
 		entry.Decisions[index] = decision.Decide(facts, c.options)
 		if decision.Recording.Contains(entry.Decisions[index].Action) {
 			entry.Checksum, _ = c.getChecksum() // The comparison has computed it.
+			entry.HasReceiptChecksum = c.hasReceiptChecksum
 			entry.Decisions[index].AttributesHash = inspected.GetAttributesHash()
 		}
 	}
@@ -146,10 +149,12 @@ func (c *comparison) resolveChecksum(ctx context.Context) (checksum.Digest, erro
 	for _, inspected := range c.copies {
 		if recorded := inspected.GetChecksum(); inspected.GetHasSourceVersion() && len(recorded) > 0 &&
 			(!isKnown || known == checksum.Digest(recorded)) {
+			c.hasReceiptChecksum = !isKnown || c.entry.HasReceiptChecksum
 			return checksum.Digest(recorded), nil
 		}
 	}
 	if isKnown && c.stage != duringTransfer {
+		c.hasReceiptChecksum = c.entry.HasReceiptChecksum
 		return known, nil
 	}
 	digest := c.readDigest

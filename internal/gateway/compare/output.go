@@ -96,6 +96,9 @@ func (c *Config) writeSegments(outputs pipeline.Stream[manifest.Output], buffers
 			}
 			stored.summary.Digest, err = manifest.WriteSegment(ctx, c.Work, c.JobID, c.Pass, output.Index,
 				c.Attempt.Encode(output.Index), output.Segment)
+			if err == nil && c.ObserveSegment != nil {
+				err = c.ObserveSegment(ctx, output.Entries)
+			}
 			if err != nil {
 				return stored, err
 			}

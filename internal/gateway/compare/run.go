@@ -82,6 +82,8 @@ type Config struct {
 	RecordMount func(ctx context.Context, name string) error
 	// ObserveNeeded, if set, is called in key order for each object that is sent to at least one destination.
 	ObserveNeeded func(store.Object)
+	// ObserveSegment, if set, is called with the entries of each stored segment before it is emitted. Calls are concurrent.
+	ObserveSegment func(context.Context, []manifest.Entry) error
 	// Warn, if set, receives what the user should know about the source.
 	Warn func(message string)
 	// IsDryRun makes the listing fail the keys that a destination could not publish.

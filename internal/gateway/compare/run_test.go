@@ -195,7 +195,7 @@ func TestOverheadOfOneByteObjectsCoversRecordsAndReceipts(t *testing.T) {
 	}
 	require.GreaterOrEqual(t, boundBytes, actualBytes)
 	require.Less(t, boundBytes, actualBytes*3/2)
-	require.EqualValues(t, objectCount+len(receiptNames), writeRequests)
+	require.EqualValues(t, objectCount+3*len(receiptNames), writeRequests, "a segment has receipts and two history files")
 }
 
 func TestReusedBuffersDoNotAlterEntries(t *testing.T) {

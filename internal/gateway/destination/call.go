@@ -50,7 +50,7 @@ func (d *Destination) executeCall(
 			reply.ObjectErrors, err = d.findRefusedWithdrawals(ctx, target, pass, kind.RetireReceipts)
 		}
 		if err == nil {
-			reply.Counts, err = d.countRetirements(ctx, target, pass, kind.RetireReceipts)
+			err = d.describeRetirements(ctx, target, pass, kind.RetireReceipts, reply)
 		}
 	case *wire.DestinationRequest_WithdrawSiblings:
 		reply.ObjectErrors, err = d.withdrawSiblings(ctx, target, pass, kind.WithdrawSiblings)
@@ -60,8 +60,8 @@ func (d *Destination) executeCall(
 		err = d.recordExpectations(ctx, target, pass, kind.RecordExpectations)
 	case *wire.DestinationRequest_InspectObjects:
 		reply.Inspection, err = d.inspectObjects(ctx, target, kind.InspectObjects)
-	case *wire.DestinationRequest_CompleteUploads:
-		err = d.completeUploads(ctx, target, pass, kind.CompleteUploads, reply)
+	case *wire.DestinationRequest_CompleteUpload:
+		err = d.completeUpload(ctx, pass, kind.CompleteUpload, reply)
 	case *wire.DestinationRequest_AbortUpload:
 		err = d.writers.useWriter(ctx, func(writer store.Writer) error {
 			return writer.AbortUpload(ctx, chunk.DecodeUpload(kind.AbortUpload))
@@ -154,18 +154,6 @@ func (d *Destination) listParts(ctx context.Context, upload store.Upload) (parts
 	return parts, err
 }
 
-// decodeReceipts returns no receipt for a nil request.
-func decodeReceipts(request *wire.WriteReceiptsRequest) ([]receipt.Receipt, error) {
-	if request == nil {
-		return nil, nil
-	}
-	receipts, err := receipt.Decode(request.GetReceipts())
-	if err != nil {
-		return nil, outcome.WithClass(outcome.Fatal, err)
-	}
-	return receipts, nil
-}
-
 // decodeAndWriteReceipts waits for memory first, because the requests of all sources may queue at one gateway.
 func (d *Destination) decodeAndWriteReceipts(ctx context.Context, target store.Store, pass *wire.Pass,
 	request *wire.WriteReceiptsRequest,
@@ -177,9 +165,9 @@ func (d *Destination) decodeAndWriteReceipts(ctx context.Context, target store.S
 		return nil, err
 	}
 	defer release()
-	receipts, err := decodeReceipts(request)
+	receipts, err := receipt.Decode(request.GetReceipts())
 	if err != nil {
-		return nil, err
+		return nil, outcome.WithClass(outcome.Fatal, err)
 	}
 	if !request.GetIsPartial() {
 		return nil, d.writeReceipts(ctx, target, pass, request, receipts)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/base/units"
-	"github.com/hopcopy/hopcopy/internal/job/receipt"
+	"github.com/hopcopy/hopcopy/internal/dataplane/chunk"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/storetest"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -20,15 +20,18 @@ func TestUploadWithAnotherChecksumIsDiscardedUnpublished(t *testing.T) {
 	multipart.PutParts(t, writer, 0, 1)
 	otherDigest := checksum.HashObject([]byte("other content"))
 
-	err := g.completeUpload(t.Context(), firstPass, multipart.Upload,
-		&wire.UploadReference{Checksum: otherDigest[:]}, false, &receipt.Receipt{})
+	completeUpload := func(expected checksum.Digest) error {
+		request := &wire.CompleteUploadRequest{Upload: chunk.EncodeUpload(multipart.Upload)}
+		request.Upload.Checksum = expected[:]
+		return g.completeUpload(t.Context(), firstPass, request, &wire.DestinationReply{})
+	}
+
+	err := completeUpload(otherDigest)
 	require.ErrorIs(t, err, store.ErrIncomplete)
 	storetest.RequireMissing(t, g.target, "key")
 	require.Empty(t, multipart.ListPartIndexes(t, writer))
 
 	multipart.PutParts(t, writer, 0, 1)
-	require.NoError(t,
-		g.completeUpload(t.Context(), firstPass, multipart.Upload,
-			&wire.UploadReference{Checksum: multipart.Object.Checksum[:]}, false, &receipt.Receipt{}))
+	require.NoError(t, completeUpload(multipart.Object.Checksum))
 	storetest.RequireObject(t, g.target, multipart.Object)
 }

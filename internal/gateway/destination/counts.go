@@ -14,30 +14,33 @@ import (
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// countRetirements returns the outcomes that follow retireReceipts. It reads them from the stored file, because a
-// repeated request finds its deletions done.
-func (d *Destination) countRetirements(ctx context.Context, target store.Store, pass *wire.Pass,
-	request *wire.RetireReceiptsRequest,
-) (*hopcopyv1.ObjectCounts, error) {
+// describeRetirements adds the outcomes that follow retireReceipts to reply. It reads them from the stored file, because
+// a repeated request finds its deletions done.
+func (d *Destination) describeRetirements(ctx context.Context, target store.Store, pass *wire.Pass,
+	request *wire.RetireReceiptsRequest, reply *wire.DestinationReply,
+) error {
 	segment, err := manifest.DecodeSegment(request.GetSegment())
 	if err != nil {
-		return nil, outcome.WithClass(outcome.Fatal, err)
+		return outcome.WithClass(outcome.Fatal, err)
 	}
-	deletable := slices.DeleteFunc(segment.Entries, func(e manifest.Entry) bool { return !e.Decisions[0].MayDelete() })
-	if len(deletable) == 0 {
-		return nil, nil
+	if !slices.ContainsFunc(segment.Entries, func(e manifest.Entry) bool { return e.Decisions[0].MayDelete() }) {
+		return nil
 	}
 	receipts, err := receipt.ReadFile(ctx, target, d.identifyRetirementFile(pass, request, segment.Stage))
 	if err != nil {
-		return nil, err
+		return err
 	}
-	counts := &hopcopyv1.ObjectCounts{}
-	for i := range deletable {
-		if index, isFound := findReceipt(receipts, deletable[i].Key); isFound {
-			receipts[index].ApplyRetirement(deletable[i].Decisions[0]).AddToCounts(counts, 0, 1)
+	reply.Counts = &hopcopyv1.ObjectCounts{}
+	for i := range segment.Entries {
+		planned := segment.Entries[i].Decisions[0]
+		if index, isFound := findReceipt(receipts, segment.Entries[i].Key); isFound && planned.MayDelete() {
+			receipts[index].ApplyRetirement(planned).AddToCounts(reply.Counts, 0, 1)
+			if receipts[index].State == receipt.StateDeleted {
+				reply.DeletedIndexes = append(reply.DeletedIndexes, uint32(i))
+			}
 		}
 	}
-	return counts, nil
+	return nil
 }
 
 func findReceipt(receipts []receipt.Receipt, key string) (index int, isFound bool) {

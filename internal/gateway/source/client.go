@@ -64,28 +64,18 @@ type completion struct {
 	err     error
 }
 
-// completeUploads returns one outcome for each upload of request, which has at least one.
-func (c *destinationClient) completeUploads(ctx context.Context, request *wire.CompleteUploadsRequest) []completion {
-	const digestSize = len(checksum.Digest{})
-	uploadCount := len(request.GetUploads())
-	reply, err := c.sendCall(ctx, computeAffinity(request.GetUploads()[0].GetKey()), &wire.DestinationRequest{
-		Kind: &wire.DestinationRequest_CompleteUploads{CompleteUploads: request},
+func (c *destinationClient) completeUpload(ctx context.Context, request *wire.CompleteUploadRequest) completion {
+	reply, err := c.sendCall(ctx, computeAffinity(request.GetUpload().GetKey()), &wire.DestinationRequest{
+		Kind: &wire.DestinationRequest_CompleteUpload{CompleteUpload: request},
 	})
-	if err == nil && (len(reply.GetVersions()) != uploadCount || len(reply.GetChecksum()) != uploadCount*digestSize) {
-		err = c.annotateError(fmt.Errorf("completion of %d uploads returned %d versions and %d bytes of checksums",
-			uploadCount, len(reply.GetVersions()), len(reply.GetChecksum())))
+	if err == nil && (len(reply.GetVersions()) != 1 || len(reply.GetChecksum()) != len(checksum.Digest{})) {
+		err = c.annotateError(fmt.Errorf("the completion of an upload returned %d versions and a checksum of %d bytes",
+			len(reply.GetVersions()), len(reply.GetChecksum())))
 	}
-	completions := make([]completion, uploadCount)
-	for i := range completions {
-		completions[i].err = err
-		if err == nil {
-			completions[i] = completion{
-				store.Version(reply.GetVersions()[i]), checksum.Digest(reply.GetChecksum()[i*digestSize:]),
-				c.decodeError(reply.GetObjectErrors()[uint32(i)]),
-			}
-		}
+	if err != nil {
+		return completion{err: err}
 	}
-	return completions
+	return completion{version: store.Version(reply.GetVersions()[0]), digest: checksum.Digest(reply.GetChecksum())}
 }
 
 func (c *destinationClient) abortUpload(ctx context.Context, upload store.Upload) error {

@@ -1,27 +1,17 @@
 package source
 
-// The last segments of a job are small. Their uploads are completed by the call that writes their receipts,
-// which ends the job one round trip earlier. See journal/ramp-and-tail.md.
-
 import (
 	"cmp"
 	"context"
-	"math/bits"
-	"sync"
 
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/dataplane/chunk"
-	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// maxDeferringChunkCount is the size of the largest segment whose completions wait for all of its chunks.
-const maxDeferringChunkCount = 16
-
-// startCompletion publishes an upload whose parts one destination has acknowledged, or defers that to the end of the
-// round.
+// startCompletion publishes an upload whose parts one destination has acknowledged.
 func (u *upload) startCompletion(ctx context.Context, destinationIndex int) {
 	s := u.sender
 	s.operations.Go(func() {
@@ -31,9 +21,16 @@ func (u *upload) startCompletion(ctx context.Context, destinationIndex int) {
 			u.findMD5(ctx, destinationIndex),
 		); err != nil {
 			s.tracker.recordError(u.entryIndex, 1<<destinationIndex, err)
-		} else {
-			s.completer.addUpload(ctx, destinationIndex, u)
+			return
 		}
+		request := &wire.CompleteUploadRequest{Upload: u.encodeReference()}
+		var conditions []*wire.PublishCondition
+		if request.MayReplace, conditions = s.tracker.describeConditions(u.entryIndex); conditions != nil {
+			request.Upload.Condition = conditions[0]
+		}
+		s.tracker.recordAttempt(u.entryIndex, 1<<destinationIndex)
+		destination := s.source.destinations[destinationIndex]
+		u.recordCompletion(destination, destination.completeUpload(ctx, request))
 	})
 }
 
@@ -87,112 +84,4 @@ func (u *upload) encodeReference() *wire.UploadReference {
 		reference.Checksum = pinned[:]
 	}
 	return reference
-}
-
-// A completer publishes the uploads of one task whose parts a destination has acknowledged.
-type completer struct {
-	destinations []*destinationClient
-	tracker      *tracker
-	receipts     *receiptBuilder
-	isDeferring  bool
-
-	// mutex guards deferredUploads while operations are open. Both slices are indexed by destination.
-	mutex           sync.Mutex
-	deferredUploads [][]*upload
-	hasReceipts     []bool
-}
-
-func newCompleter(
-	destinations []*destinationClient,
-	t *tracker,
-	receipts *receiptBuilder,
-	isDeferring bool,
-) *completer {
-	return &completer{
-		destinations: destinations, tracker: t, receipts: receipts, isDeferring: isDeferring,
-		deferredUploads: make([][]*upload, len(destinations)), hasReceipts: make([]bool, len(destinations)),
-	}
-}
-
-// addUpload completes u at one destination, or leaves that to completeDeferredUploads. It is safe for concurrent use.
-func (c *completer) addUpload(ctx context.Context, destinationIndex int, u *upload) {
-	if !c.isDeferring {
-		c.completeUploads(ctx, destinationIndex, []*upload{u}, false)
-		return
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.deferredUploads[destinationIndex] = append(c.deferredUploads[destinationIndex], u)
-}
-
-// hasWrittenReceipts reports whether a completion since forgetReceipts has written all of a destination's receipts.
-func (c *completer) hasWrittenReceipts(destinationIndex int) bool {
-	return c.hasReceipts[destinationIndex]
-}
-
-func (c *completer) forgetReceipts() { clear(c.hasReceipts) }
-
-// completeDeferredUploads ends a round. No other operation may be open.
-func (c *completer) completeDeferredUploads(ctx context.Context, mayWriteReceipts bool) {
-	isLastStep := mayWriteReceipts && c.lacksOnlyDeferredUploads()
-	var calls sync.WaitGroup
-	for index, uploads := range c.deferredUploads {
-		if len(uploads) > 0 {
-			calls.Go(func() { c.completeUploads(ctx, index, uploads, isLastStep) })
-		}
-	}
-	calls.Wait()
-	clear(c.deferredUploads)
-}
-
-func (c *completer) lacksOnlyDeferredUploads() bool {
-	remainingCount := 0
-	for i := range c.tracker.entries {
-		remainingCount += bits.OnesCount32(c.tracker.entries[i].SelectMask(decision.Publishing | 1<<decision.SetMode))
-	}
-	for index, uploads := range c.deferredUploads {
-		for _, u := range uploads {
-			if c.tracker.getPendingMask(u.entryIndex)&(1<<index) == 0 {
-				return false // A reload for another destination failed the entry.
-			}
-			remainingCount--
-		}
-	}
-	return remainingCount == 0
-}
-
-// completeUploads publishes uploads at one destination. With includesReceipts, the same call writes the segment's
-// receipts.
-func (c *completer) completeUploads(
-	ctx context.Context, destinationIndex int, uploads []*upload, includesReceipts bool,
-) {
-	destination := c.destinations[destinationIndex]
-	request := &wire.CompleteUploadsRequest{}
-	for _, u := range uploads {
-		reference := u.encodeReference()
-		mayReplace, conditions := c.tracker.describeConditions(u.entryIndex)
-		if conditions != nil {
-			reference.Condition = conditions[0]
-		}
-		request.Uploads = append(request.Uploads, reference)
-		request.MayReplace = request.MayReplace || mayReplace
-	}
-	if includesReceipts {
-		request.Receipts = c.receipts.buildRequest(destinationIndex, c.receipts.listReceipts(destinationIndex))
-	}
-	isWritten := includesReceipts
-	isAccepted := true
-	for i, result := range destination.completeUploads(ctx, request) {
-		isWritten = isWritten && result.err == nil
-		isAccepted = uploads[i].recordCompletion(destination, result) && isAccepted
-	}
-	if isWritten && isAccepted {
-		c.hasReceipts[destinationIndex] = true
-	} else if isWritten {
-		// The destinations disagree on a checksum. Without its upload, a receipt keeps its empty version, which matches
-		// no object.
-		if err := destination.writeReceipts(ctx, request.Receipts); err != nil {
-			c.tracker.abortTransfer(err)
-		}
-	}
 }

@@ -20,7 +20,7 @@ func (f *fixture) deliverEverywhere(delivery overlay.Delivery) {
 	}
 }
 
-func TestSmallSegmentEndsWithOneCallPerDestination(t *testing.T) {
+func TestSegmentEndsWithOneCallPerUploadAndOneForItsReceipts(t *testing.T) {
 	f := createFixture(t)
 	f.deliver = f.deliverEverywhere
 	content := strings.Repeat("x", 2*testChunkBytes)
@@ -32,7 +32,7 @@ func TestSmallSegmentEndsWithOneCallPerDestination(t *testing.T) {
 	)
 	result, err := transfer.Run(t.Context(), t.Context())
 	require.NoError(t, err)
-	require.EqualValues(t, 2, f.callCount.Load())
+	require.EqualValues(t, 2*3, f.callCount.Load())
 	for index, verified := range result.GetVerified() {
 		require.EqualValues(t, 3, verified.GetObjects())
 		require.Equal(t, []string{"a", "b", "c"}, f.listVerifiedKeys(index))
@@ -52,7 +52,7 @@ func TestFailedCompletionGetsNoReceipt(t *testing.T) {
 	require.Equal(t, []string{"b"}, f.listVerifiedKeys(1))
 }
 
-func TestReceiptIsRevokedWhenDestinationsDisagreeOnAChecksum(t *testing.T) {
+func TestReceiptIsWithheldWhenDestinationsDisagreeOnAChecksum(t *testing.T) {
 	f := createFixture(t)
 	f.deliver = f.deliverEverywhere
 	object := f.objects.PutObject("a", strings.Repeat("x", 2*testChunkBytes))

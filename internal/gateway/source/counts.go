@@ -2,14 +2,12 @@ package source
 
 import (
 	"context"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
-	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -46,9 +44,7 @@ func (t *Transfer) writePartialReceipts(ctx context.Context, counts []*hopcopyv1
 		if !t.tracker.hasPublished(index) {
 			continue
 		}
-		receipts := slices.DeleteFunc(t.receipts.listReceipts(index),
-			func(r receipt.Receipt) bool { return r.DestinationVersion == "" })
-		request := t.receipts.buildRequest(index, receipts)
+		request := t.receipts.buildRequest(index, t.receipts.listReceipts(index))
 		request.IsPartial = true
 		group.Go(func() error {
 			reply, err := destination.sendCall(ctx, request.GetSegmentIndex(), &wire.DestinationRequest{

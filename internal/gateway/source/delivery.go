@@ -106,6 +106,11 @@ func (d *delivery) loadChunk(ctx context.Context) (*buffer.Buffer, error) {
 		builder.Discard()
 		return nil, errEmptyChunk
 	}
+	for _, entryIndex := range entryIndexes {
+		if body.Part == nil {
+			d.sender.tracker.recordAttempt(entryIndex, d.mask)
+		}
+	}
 	body.Token = d.sender.token
 	sealed := builder.Seal(body)
 	if len(d.loads) == 0 {

@@ -44,6 +44,7 @@ func (h *inPlaceHashing) applyResults(t *tracker, hasSentinels bool) {
 				hashed.FailDestinations(hashMask, decision.SourceFailure, err.Error())
 			}
 		}
+		entry.HasReceiptChecksum = hashed.HasReceiptChecksum
 		entry.ModTime = hashed.ModTime // A bucket object's attributes may have replaced it.
 		for index := range bitmask.IterateIndexes(hashMask) {
 			result := hashed.Decisions[index]

@@ -17,6 +17,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/gateway/compare"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/gateway/split"
+	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/migration"
 	"github.com/hopcopy/hopcopy/internal/job/shard"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -251,6 +252,9 @@ func (s *Source) buildListingConfig(stores *stores, pass *wire.Pass, task *wire.
 		config.WindowDivisor = s.computeListTaskLimit() / minListTaskCount
 	}
 	if !config.IsDryRun {
+		config.ObserveSegment = func(ctx context.Context, entries []manifest.Entry) error {
+			return recordEarlierDeletions(ctx, stores.work, s.historyJob, entries)
+		}
 		config.RecordMount = func(ctx context.Context, name string) error {
 			return s.recordMounts(ctx, func(int) string { return name })
 		}

@@ -3,6 +3,7 @@ package source
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/hopcopy/hopcopy/internal/gateway/compare"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
@@ -18,10 +19,14 @@ type receiptBuilder struct {
 	segmentIndex uint64
 	tracker      *tracker
 	run          receipt.RunSuffix
+	options      decision.Options
+	// verificationTime is that of the outcomes in the sender's record, which precede each request.
+	verificationTime time.Time
 }
 
 func newReceiptBuilder(config *Config, segmentIndex uint64, stage manifest.Stage, t *tracker) *receiptBuilder {
 	b := &receiptBuilder{config: config, segmentIndex: segmentIndex, tracker: t}
+	b.options = decision.NewOptions(config.Assignment.GetSpec().GetSelection())
 	if stage.PublishLast {
 		b.run = receipt.FormatSentinelRun(stage.Depth, false)
 	} else if stage.IsReuse {
@@ -30,12 +35,10 @@ func newReceiptBuilder(config *Config, segmentIndex uint64, stage manifest.Stage
 	return b
 }
 
-// listReceipts returns the receipts of what a destination holds, and receipts without a version for its pending
-// uploads.
+// listReceipts returns the receipts of what a destination holds.
 func (b *receiptBuilder) listReceipts(destinationIndex int) []receipt.Receipt {
 	b.tracker.mutex.Lock()
 	defer b.tracker.mutex.Unlock()
-	options := decision.NewOptions(b.config.Assignment.GetSpec().GetSelection())
 	_, isDirectory := storeurl.GetDirectory(b.config.Assignment.GetSpec().GetDestinations()[destinationIndex].GetUrl())
 	receipts := make([]receipt.Receipt, 0, len(b.tracker.entries))
 	for i := range b.tracker.entries {
@@ -48,18 +51,23 @@ func (b *receiptBuilder) listReceipts(destinationIndex int) []receipt.Receipt {
 			SourceVersion: entry.Version,
 		}
 		decided := entry.Decisions[destinationIndex]
-		if decision.Recording.Contains(decided.Action) {
-			r.DestinationVersion = decided.Version
-		} else if !decision.Publishing.Contains(decided.Action) {
+		if !decision.Recording.Contains(decided.Action) {
 			continue
 		}
+		r.DestinationVersion = decided.Version
 		if !isDirectory {
 			r.AttributesHash = cmp.Or(decided.AttributesHash, b.tracker.attributeHashes[i].Load())
 		}
-		r.Flags = receipt.SelectFlags(b.tracker.planned[i][destinationIndex], decided, entry.IsFromCopy, options)
+		r.Flags = b.selectFlags(i, destinationIndex)
 		receipts = append(receipts, r)
 	}
 	return receipts
+}
+
+func (b *receiptBuilder) selectFlags(entryIndex, destinationIndex int) receipt.Flags {
+	entry := &b.tracker.entries[entryIndex]
+	planned := b.tracker.planned[entryIndex][destinationIndex]
+	return receipt.SelectFlags(planned, entry.Decisions[destinationIndex], entry.IsFromCopy, b.options)
 }
 
 // buildRequest requires at least one receipt.
@@ -67,6 +75,9 @@ func (b *receiptBuilder) buildRequest(
 	destinationIndex int, receipts []receipt.Receipt,
 ) *wire.WriteReceiptsRequest {
 	receipt.SetJobFields(receipts, b.config.JobID, b.config.Assignment.GetSpec())
+	for i := range receipts {
+		receipts[i].UnixSeconds = b.verificationTime.Unix()
+	}
 	encoded := receipt.Encode(receipts)
 	mountNames := compare.ListMountNames(b.config.Assignment.GetSpec(), receipts)
 	b.tracker.mutex.Lock()

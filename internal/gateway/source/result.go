@@ -19,9 +19,13 @@ import (
 
 // recordResult makes the receipts and failures of a segment without pending entries durable.
 func (t *Transfer) recordResult(taskCtx context.Context) (*wire.TaskResult, error) {
+	if err := t.recorder.writeOutcomes(taskCtx); err != nil {
+		return nil, err
+	}
 	result := &wire.TaskResult{Verified: make([]*wire.Volume, len(t.source.destinations))}
 	result.Counts = make([]*hopcopyv1.ObjectCounts, len(t.source.destinations))
 	group, ctx := errgroup.WithContext(taskCtx)
+	group.Go(func() error { return t.recorder.deleteIntent(ctx) })
 	var encoders sync.WaitGroup
 	var requestBytes atomic.Int64
 	for index, destination := range t.source.destinations {
@@ -32,7 +36,7 @@ func (t *Transfer) recordResult(taskCtx context.Context) (*wire.TaskResult, erro
 			receipts := t.receipts.listReceipts(index)
 			result.Verified[index] = sumReceipts(receipts)
 			result.Counts[index] = receipt.CountReceipts(receipts).AddCounts(t.tracker.countFailures(index))
-			if len(receipts) > 0 && !t.completer.hasWrittenReceipts(index) {
+			if len(receipts) > 0 {
 				request := t.receipts.buildRequest(index, receipts)
 				requestBytes.Add(int64(cap(request.Receipts) + len(request.Receipts))) // The call seals a copy.
 				group.Go(func() error { return destination.writeReceipts(ctx, request) })

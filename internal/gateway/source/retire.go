@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -13,6 +14,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
+	"github.com/hopcopy/hopcopy/internal/job/history"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -54,6 +56,9 @@ func retireReceipts(
 ) (retirements, error) {
 	retired := make(retirements, len(destinations))
 	shares := make([][]manifest.Entry, len(destinations))
+	for index := range retired {
+		retired[index].deletions = map[string]history.Change{}
+	}
 	for i := range segment.Entries {
 		for index := range bitmask.IterateIndexes(segment.Entries[i].SelectMask(decision.Retiring)) {
 			shares[index] = append(shares[index], segment.Entries[i].SelectDestination(index))
@@ -72,6 +77,11 @@ func retireReceipts(
 			})
 			retired[index].counts = reply.GetCounts()
 			for i := range entries {
+				if _, isDeleted := slices.BinarySearch(reply.GetDeletedIndexes(), uint32(i)); isDeleted {
+					retired[index].deletions[entries[i].Key] = history.Deleted
+				} else if err != nil && entries[i].Decisions[0].Action == decision.Delete {
+					retired[index].deletions[entries[i].Key] = history.UnconfirmedDeletion
+				}
 				if cause := destinations[index].decodeError(reply.GetObjectErrors()[uint32(i)]); cause != nil {
 					retired[index].refusals = append(retired[index].refusals,
 						&hopcopyv1.ObjectFailure{Key: []byte(entries[i].Key), Cause: cause.Error()})
@@ -88,6 +98,8 @@ type retirements []struct {
 	counts *hopcopyv1.ObjectCounts
 	// refusals holds the sentinels that stay visible over a deferred object.
 	refusals []*hopcopyv1.ObjectFailure
+	// deletions is keyed by key.
+	deletions map[string]history.Change
 }
 
 // addOutcomes adds the counts to result, and each refused key once as a failed object.

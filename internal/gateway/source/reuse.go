@@ -121,6 +121,7 @@ func (t *Transfer) copyEntry(ctx context.Context, entryIndex int, entry *manifes
 		if mask&(1<<index) == 0 {
 			return nil
 		}
+		t.tracker.recordAttempt(entryIndex, 1<<index)
 		version, err := destinations[index].copyObject(ctx, entry, attributes)
 		if version != "" {
 			t.tracker.recordPublished(entryIndex, index, version)

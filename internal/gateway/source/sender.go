@@ -18,7 +18,6 @@ type chunkSender struct {
 	task        *wire.SegmentTask
 	reservation *reservation
 	tracker     *tracker
-	completer   *completer
 	// pacer is nil unless the task has a rate.
 	pacer *objectPacer
 	// stopDispatch ends the transfer with an error once its open operations are done. aborted also ends those.

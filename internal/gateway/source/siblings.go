@@ -74,7 +74,7 @@ func (t *Transfer) withdrawSiblings(ctx context.Context, needsFailure bool) erro
 			continue
 		}
 		published := slices.DeleteFunc(t.receipts.listReceipts(index),
-			func(r receipt.Receipt) bool { return r.DestinationVersion == "" || !r.IsWrittenByJob() })
+			func(r receipt.Receipt) bool { return !r.IsWrittenByJob() })
 		receipt.SetJobFields(published, t.source.config.JobID, t.source.config.Assignment.GetSpec())
 		calls.Go(func() (err error) {
 			objectErrors[index], err = t.sendSiblingCall(ctx, index, entries, published)

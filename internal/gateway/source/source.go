@@ -18,6 +18,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/dataplane/chunk"
 	"github.com/hopcopy/hopcopy/internal/dataplane/overlay"
 	"github.com/hopcopy/hopcopy/internal/gateway/compare"
+	"github.com/hopcopy/hopcopy/internal/job/history"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/shard"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -64,6 +65,7 @@ type Source struct {
 	gate         streamGate
 	config       Config
 	layout       manifest.Layout
+	historyJob   *history.Job
 	destinations []*destinationClient
 	getStores    func() (*stores, error)
 	// compressor is nil if the job disables compression.
@@ -97,6 +99,7 @@ func New(config Config) *Source {
 	s := &Source{
 		config:     config,
 		layout:     layout,
+		historyJob: history.DescribeJob(config.JobID, spec),
 		readers:    newReaderPool(backend.CountReaders(spec.GetSource().GetUrl())),
 		entrySlots: semaphore.NewWeighted(max(int64(config.MemoryLimit/entryBytes), minOpenEntryCount)),
 		streams:    newStreamPool(),

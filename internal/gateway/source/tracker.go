@@ -12,6 +12,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
+	"github.com/hopcopy/hopcopy/internal/job/history"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -36,6 +37,10 @@ type tracker struct {
 	planned [][]decision.Decision
 	// attributeHashes holds, by entry index, the result of HashForCopy once the source object has been read.
 	attributeHashes []atomic.Uint64
+	// attributes is indexed and set like attributeHashes.
+	attributes []atomic.Pointer[history.EncodedAttributes]
+	// attemptMasks holds, by entry index, the destinations that may have published the entry, whatever its decision says.
+	attemptMasks []atomic.Uint32
 
 	mutex   sync.Mutex
 	entries []manifest.Entry
@@ -57,7 +62,8 @@ func newTracker(entries []manifest.Entry, task *wire.SegmentTask, abortTransfer 
 	t := &tracker{
 		abortTransfer: abortTransfer, entries: entries, planned: make([][]decision.Decision, len(entries)),
 		sourceErrors: map[int]error{}, conflictCounts: map[[2]int]int{}, oldestKeys: map[int]string{},
-		attributeHashes: make([]atomic.Uint64, len(entries)),
+		attributeHashes: make([]atomic.Uint64, len(entries)), attemptMasks: make([]atomic.Uint32, len(entries)),
+		attributes: make([]atomic.Pointer[history.EncodedAttributes], len(entries)),
 	}
 	var planned []decision.Decision
 	for index := range entries {
@@ -130,7 +136,13 @@ func (t *tracker) pinDigest(pinned *checksum.Digest, digest checksum.Digest) err
 // recordAttributes must precede the publication of the entry.
 func (t *tracker) recordAttributes(entryIndex int, attributes store.Attributes) {
 	t.attributeHashes[entryIndex].Store(attributes.HashForCopy(t.entries[entryIndex].Object))
+	if attributes != nil {
+		t.attributes[entryIndex].Store(new(history.EncodeAttributes(attributes)))
+	}
 }
+
+// recordAttempt must precede a request that publishes the entry at the destinations of mask.
+func (t *tracker) recordAttempt(entryIndex int, mask uint32) { t.attemptMasks[entryIndex].Or(mask) }
 
 // recordPublished records that a destination has published the content that has the entry's pinned checksum.
 // It overrides a failure, because a destination may commit a chunk that could not be loaded a second time.
@@ -202,6 +214,8 @@ func (t *tracker) failEntry(entryIndex int, mask uint32, err error) {
 	if mask != 0 && !outcome.HasDestination(err) {
 		t.sourceErrors[entryIndex] = err
 	}
+	// A destination that fails a pending entry has not published it.
+	t.attemptMasks[entryIndex].And(^(mask & t.entries[entryIndex].GetNeedMask()))
 	reason := decision.TransferFailure
 	if store.IsNameTaken(err) {
 		reason = decision.NameTaken

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
-	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/gateway/compare"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -31,14 +30,14 @@ type Transfer struct {
 	deliveredBytes []atomic.Int64
 
 	// Run sets the other fields.
-	stores    *stores
-	stage     manifest.Stage
-	siblings  [][]siblingGroup
-	tracker   *tracker
-	hashing   inPlaceHashing
-	receipts  *receiptBuilder
-	completer *completer
-	sender    *chunkSender
+	stores   *stores
+	stage    manifest.Stage
+	siblings [][]siblingGroup
+	tracker  *tracker
+	hashing  inPlaceHashing
+	receipts *receiptBuilder
+	recorder *recorder
+	sender   *chunkSender
 	// stopDispatch ends the transfer with an error once its open operations are done.
 	stopDispatch context.CancelCauseFunc
 }
@@ -87,12 +86,16 @@ func (t *Transfer) Run(ctx, dispatchCtx context.Context) (result *wire.TaskResul
 	if err := context.Cause(dispatchCtx); err != nil {
 		return nil, err
 	}
-	// A drain waits for the deletions that have begun, so that they get their receipts.
-	retired, err := retireReceipts(ctx, t.source.destinations, t.task.GetIndex(), segment)
-	if err != nil {
+	t.initializeParts(segment, ctx.Done())
+	if err := t.recorder.writeIntent(ctx); err != nil {
 		return nil, err
 	}
-	t.initializeParts(segment, ctx.Done())
+	// A drain waits for the deletions that have begun, so that they get their receipts.
+	retired, err := retireReceipts(ctx, t.source.destinations, t.task.GetIndex(), segment)
+	if t.recorder.retired = retired; err != nil {
+		_ = t.recorder.replaceIntent(ctx) // After an error, the intent stays.
+		return nil, err
+	}
 	result, err = t.sendAndHashEntries(ctx, dispatchCtx)
 	if withdrawalErr := t.withdrawSiblings(ctx, true); withdrawalErr != nil {
 		return t.recordUnfinished(ctx, nil, withdrawalErr, retired)
@@ -121,7 +124,12 @@ func (t *Transfer) recordUnfinished(ctx context.Context, result *wire.TaskResult
 	for _, destination := range retired {
 		result.Counts = append(result.Counts, &hopcopyv1.ObjectCounts{Deleted: destination.counts.GetDeleted()})
 	}
-	if isOrderly && ctx.Err() == nil && t.tracker.entries != nil {
+	if ctx.Err() != nil || t.tracker.entries == nil {
+		return result, err
+	}
+	if recordErr := t.recorder.replaceIntent(ctx); isOrderly && recordErr != nil {
+		err = recordErr
+	} else if isOrderly {
 		err = cmp.Or(t.writePartialReceipts(ctx, result.Counts), t.confirmSiblings(ctx), err)
 	}
 	return result, err
@@ -135,11 +143,10 @@ func (t *Transfer) initializeParts(segment manifest.Segment, aborted <-chan stru
 	t.stage = segment.Stage
 	t.hashing = newInPlaceHashing(segment.Entries)
 	t.receipts = newReceiptBuilder(&s.config, t.task.GetIndex(), segment.Stage, t.tracker)
-	t.completer = newCompleter(s.destinations, t.tracker, t.receipts,
-		units.Bytes(t.task.GetPayloadBytes()) <= maxDeferringChunkCount*s.layout.ChunkBytes)
+	t.recorder = &recorder{work: t.stores.work, job: s.historyJob, tracker: t.tracker, receipts: t.receipts}
 	t.sender = &chunkSender{
 		source: s, stores: t.stores, token: t.token, task: t.task,
-		reservation: t.reservation, tracker: t.tracker, completer: t.completer,
+		reservation: t.reservation, tracker: t.tracker,
 		stopDispatch: t.stopDispatch, aborted: aborted, deliveredBytes: t.deliveredBytes,
 		pacer:       newObjectPacer(t.task.GetObjectsPerSecond(), &s.packLatency),
 		isUnchecked: make([]atomic.Bool, len(segment.Entries)),
@@ -161,7 +168,6 @@ func (t *Transfer) sendEntries(ctx, dispatchCtx context.Context) (*wire.TaskResu
 		if round == maxRoundCount {
 			return nil, fmt.Errorf("segment %d failed %d times: %w", t.task.GetIndex(), round, t.tracker.retryCause)
 		}
-		t.completer.forgetReceipts()
 		staged, err := t.inspectDestinations(dispatchCtx, round > 0)
 		if err != nil {
 			return nil, cmp.Or(context.Cause(dispatchCtx), err)
@@ -180,7 +186,6 @@ func (t *Transfer) sendEntries(ctx, dispatchCtx context.Context) (*wire.TaskResu
 		}
 		t.finishDispatch()
 		t.sender.waitForOperations()
-		t.completer.completeDeferredUploads(ctx, t.hashing.isEmpty() && t.siblings == nil)
 	}
 	t.finishDispatch()
 	return nil, nil

@@ -192,12 +192,12 @@ func (u *upload) addOpenCounts(ctx context.Context, mask uint32, delta int64) {
 	}
 }
 
-// recordCompletion reports whether a destination has published the object with the right checksum.
+// recordCompletion accepts the object that a destination has published only if it has the right checksum.
 //
 // The store combines the digests that source gateways computed and sealed with the parts, and against which
 // it verified their content. The result is therefore the source's checksum even if this gateway read no part.
 // It must also agree with this gateway's own digests, if it has all of them, and with the other destinations.
-func (u *upload) recordCompletion(destination *destinationClient, result completion) bool {
+func (u *upload) recordCompletion(destination *destinationClient, result completion) {
 	tracker := u.sender.tracker
 	if result.err == nil && tracker.pinDigest(&tracker.entries[u.entryIndex].Checksum, result.digest) != nil {
 		result.err = destination.annotateError(
@@ -206,10 +206,9 @@ func (u *upload) recordCompletion(destination *destinationClient, result complet
 	}
 	if result.err != nil {
 		tracker.recordError(u.entryIndex, 1<<destination.index, result.err)
-		return false
+		return
 	}
 	tracker.recordPublished(u.entryIndex, destination.index, result.version)
-	return true
 }
 
 // pinChecksum pins the object's checksum if the provider's CRC confirms one, or if this round has read all parts.

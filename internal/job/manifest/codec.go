@@ -30,6 +30,7 @@ const (
 	entryHasListedDigests
 	entryHasSiblings
 	entryHasListedMD5
+	entryHasReceiptChecksum
 	entryFlagLimit
 )
 
@@ -115,6 +116,7 @@ func writeEntry(writer *recordfile.Writer, previous, entry *Entry) {
 	hasChecksum := entry.Checksum != checksum.Digest{}
 	writer.WriteUint(selectBit(entry.IsFromCopy, entryIsFromCopy) | selectBit(hasChecksum, entryHasChecksum) |
 		selectBit(entry.ListedMD5 != "", entryHasListedMD5) |
+		selectBit(entry.HasReceiptChecksum, entryHasReceiptChecksum) |
 		selectBit(len(entry.ListedDigests) > 0, entryHasListedDigests) | selectBit(entry.HasSiblings, entryHasSiblings))
 	for index := range entry.Decisions {
 		writeDecision(writer, entry, index)
@@ -154,6 +156,7 @@ func readEntry(reader *recordfile.Reader, previous, entry *Entry) {
 	entry.Role = Role(reader.ReadUint(uint64(RoleAbsent)))
 	flags := reader.ReadUint(entryFlagLimit - 1)
 	entry.IsFromCopy, entry.HasSiblings = flags&entryIsFromCopy != 0, flags&entryHasSiblings != 0
+	entry.HasReceiptChecksum = flags&entryHasReceiptChecksum != 0
 	for index := range entry.Decisions {
 		readDecision(reader, entry, index)
 	}

@@ -102,9 +102,26 @@ func (o Output) Summarize(layout Layout) *wire.Segment {
 	summary.Demands = demands.listDemands(layout)
 	summary.HasWork = len(summary.Demands) > 0
 	if summary.HasWork {
-		summary.Demands[0].ReadRequests++ // The segment file itself.
+		summary.Demands[0].ReadRequests++                                   // The segment file itself.
+		summary.Demands[0].WriteRequests += o.estimateHistoryUsage().Writes // As in addCRCRequests.
+		summary.Demands[0].ReadRequests += o.estimateHistoryUsage().Reads
 	}
 	return summary
+}
+
+// estimateHistoryUsage returns the requests for the sender's record: a file of outcomes, and before any change an intent,
+// which is deleted again.
+func (o Output) estimateHistoryUsage() (usage store.Usage) {
+	for i := range o.Entries {
+		switch entry := &o.Entries[i]; {
+		case entry.Role == RoleRange:
+		case entry.SelectMask(decision.Publishing|1<<decision.Delete) != 0:
+			return store.Usage{Writes: 2, Reads: 2}
+		case entry.SelectMask(decision.Recording|decision.Hashing) != 0 || entry.HasReason(decision.WithdrawnCopy):
+			usage.Writes = 1
+		}
+	}
+	return usage
 }
 
 // listDemands adds the framing. Of more than MaxExactDemandCount demands, it merges all but the largest few.

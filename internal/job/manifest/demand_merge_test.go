@@ -38,6 +38,6 @@ func TestSummaryOfOneMaskPerKeyIsBoundedAndExactForEachDestination(t *testing.T)
 		for _, demand := range summary.Demands {
 			writeCount += demand.FindPart(index).GetWriteRequests()
 		}
-		require.InDelta(t, expectedCount, writeCount, largeDemandCount+1, "a destination writes one receipt file")
+		require.InDelta(t, expectedCount, writeCount, largeDemandCount+1+2, "one receipt file, and the sender's record")
 	}
 }

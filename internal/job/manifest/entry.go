@@ -37,6 +37,8 @@ type Entry struct {
 	IsFromCopy bool
 	// HasSiblings means that the entry is a sentinel, and that its directory may have another one.
 	HasSiblings bool
+	// HasReceiptChecksum means that Checksum comes from a destination's receipt, and not from the source object.
+	HasReceiptChecksum bool
 	// HasUnknownKind means that the lookup of a failed key has failed, so it may be a directory. It is not stored.
 	HasUnknownKind bool
 	// KeptDepth is as in store.Deletion. If the source has an empty directory at that depth, the entry has its ModTime.

@@ -184,7 +184,7 @@ func TestAdoptedObjectDemandsAReceiptButNoPayload(t *testing.T) {
 	)
 	require.Len(t, summary.Demands, 1)
 	require.Zero(t, summary.Demands[0].Payload.Bytes)
-	require.EqualValues(t, 1, summary.Demands[0].WriteRequests)
+	require.EqualValues(t, 2, summary.Demands[0].WriteRequests, "the receipt file and the sender's record")
 }
 
 func TestFirstSegmentHoldsMoreObjectsWithLargerChunks(t *testing.T) {

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sort"
 	"strings"
+
+	"github.com/hopcopy/hopcopy/internal/base/varfield"
 )
 
 // A prefixSet is the keys that start with one of its prefixes. They ascend, and none starts with another.
@@ -101,6 +103,15 @@ func (m *Matcher) FindCandidate(key string) (candidate string, exists bool) {
 		return "", false
 	}
 	return max(key, prefix), true
+}
+
+// FindSharedPrefix returns a prefix of all included keys.
+func (m *Matcher) FindSharedPrefix() string {
+	if len(m.includedPrefixes) == 0 {
+		return ""
+	}
+	first, last := m.includedPrefixes[0], m.includedPrefixes[len(m.includedPrefixes)-1]
+	return first[:varfield.CountSharedBytes(first, last)]
 }
 
 // FindListedPrefix returns the prefix that key has, or else the next one, among those that a listing must cover.

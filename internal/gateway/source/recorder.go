@@ -1,0 +1,148 @@
+package source
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/hopcopy/hopcopy/internal/job/decision"
+	"github.com/hopcopy/hopcopy/internal/job/history"
+	"github.com/hopcopy/hopcopy/internal/job/manifest"
+	"github.com/hopcopy/hopcopy/internal/job/receipt"
+	"github.com/hopcopy/hopcopy/internal/store"
+)
+
+// A recorder adds the changes of one task to the sender's record. Two write orders leave no change unrecorded, wherever
+// the gateway stops:
+//
+//   - An intent, which lists all planned changes as unconfirmed, precedes the first change.
+//   - The outcomes precede the receipts, so no later task or job skips a delivery that the record lacks.
+//
+// No operation may be open during its calls. See journal/senders-record.md.
+type recorder struct {
+	work     store.Metadata
+	job      *history.Job
+	tracker  *tracker
+	receipts *receiptBuilder
+	retired  retirements
+
+	intentNames []string
+}
+
+// listChanges returns the entries for which getOutcome returns an outcome. A range changes nothing.
+func listChanges(entries []manifest.Entry, getOutcome func(entryIndex, destinationIndex int) (history.Outcome, bool),
+	describeContent func(entryIndex int, changed *history.Entry),
+) (changes []history.Entry) {
+	var outcomes []history.Outcome
+	for i := range entries {
+		start := len(outcomes)
+		for index := 0; index < len(entries[i].Decisions) && entries[i].Role != manifest.RoleRange; index++ {
+			if outcome, isChanged := getOutcome(i, index); isChanged {
+				if changes == nil {
+					changes = make([]history.Entry, 0, len(entries)-i)
+					outcomes = make([]history.Outcome, 0, len(entries)-i)
+				}
+				outcome.DestinationIndex = index
+				outcomes = append(outcomes, outcome)
+			}
+		}
+		if len(outcomes) == start {
+			continue
+		}
+		changes = append(changes, history.Entry{Object: entries[i].Object, Outcomes: outcomes[start:]})
+		if describeContent != nil {
+			describeContent(i, &changes[len(changes)-1])
+		}
+	}
+	return changes
+}
+
+func (r *recorder) writeIntent(ctx context.Context) (err error) {
+	entries := r.tracker.entries
+	changes := listChanges(entries, func(entryIndex, index int) (history.Outcome, bool) {
+		action := entries[entryIndex].Decisions[index].Action
+		if action == decision.Delete {
+			return history.Outcome{Change: history.UnconfirmedDeletion}, true
+		}
+		return history.Outcome{Change: history.UnconfirmedCopy}, decision.Publishing.Contains(action)
+	}, nil)
+	r.intentNames, err = history.WriteEntries(ctx, r.work, r.job, time.Now(), changes)
+	return err
+}
+
+func (r *recorder) writeOutcomes(ctx context.Context) error {
+	r.receipts.verificationTime = time.Now()
+	changes := listChanges(r.tracker.entries, r.getOutcome, r.describeContent)
+	_, err := history.WriteEntries(ctx, r.work, r.job, r.receipts.verificationTime, changes)
+	return err
+}
+
+// deleteIntent must follow writeOutcomes.
+func (r *recorder) deleteIntent(ctx context.Context) error {
+	for _, name := range r.intentNames {
+		if err := r.work.DeleteMetadata(ctx, name); err != nil {
+			return fmt.Errorf("delete an intent of the sender's record: %w", err)
+		}
+	}
+	return nil
+}
+
+func (r *recorder) replaceIntent(ctx context.Context) error {
+	if err := r.writeOutcomes(ctx); err != nil {
+		return err
+	}
+	return r.deleteIntent(ctx)
+}
+
+func (r *recorder) getOutcome(entryIndex, index int) (history.Outcome, bool) {
+	entry := &r.tracker.entries[entryIndex]
+	decided := entry.Decisions[index]
+	switch {
+	case decision.Retiring.Contains(decided.Action):
+		change, isChanged := r.retired[index].deletions[entry.Key]
+		return history.Outcome{Change: change}, isChanged
+	case !decision.Recording.Contains(decided.Action):
+		// Any other decision is that of an inspection, which has not found the content.
+		isOpen := decision.Publishing.Contains(decided.Action) || decided.Reason == decision.TransferFailure
+		return history.Outcome{Change: history.UnconfirmedCopy},
+			isOpen && r.tracker.attemptMasks[entryIndex].Load()&(1<<index) != 0
+	}
+	outcome := history.Outcome{Change: history.Copied, Version: decided.Version}
+	if flags := r.receipts.selectFlags(entryIndex, index); flags&receipt.FlagAdopted != 0 {
+		outcome.Change = history.Adopted
+	} else if flags&receipt.FlagReused != 0 {
+		outcome.Change = history.Reused
+	}
+	return outcome, true
+}
+
+// describeContent omits a checksum that only a destination's receipt states.
+func (r *recorder) describeContent(entryIndex int, changed *history.Entry) {
+	entry := &r.tracker.entries[entryIndex]
+	isComputed := !entry.HasReceiptChecksum
+	for index, decided := range entry.Decisions {
+		isSent := decided.Reason == decision.Published && r.tracker.planned[entryIndex][index].Action == decision.Send
+		isComputed = isComputed || isSent
+	}
+	if isComputed {
+		changed.Checksum = entry.Checksum
+	}
+	if attributes := r.tracker.attributes[entryIndex].Load(); attributes != nil {
+		changed.Attributes = *attributes
+	}
+}
+
+// recordEarlierDeletions records the deletions of earlier passes among the entries of a listing. Their task may have
+// stopped before it wrote its outcomes, and no other task repeats them.
+func recordEarlierDeletions(
+	ctx context.Context,
+	work store.Metadata,
+	job *history.Job,
+	entries []manifest.Entry,
+) error {
+	changes := listChanges(entries, func(entryIndex, index int) (history.Outcome, bool) {
+		return history.Outcome{Change: history.Deleted}, entries[entryIndex].Decisions[index].Reason == decision.DeletedCopy
+	}, nil)
+	_, err := history.WriteEntries(ctx, work, job, time.Now(), changes)
+	return err
+}
