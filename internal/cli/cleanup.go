@@ -26,12 +26,18 @@ func newCleanupCommand(options *globalOptions) *cobra.Command {
 	isForced := flags.Bool("force", false,
 		"also while a job is or may be running, which then counts all that it has prepaid as spent")
 	deletesBucket := flags.Bool("work-bucket", false,
-		"also delete the work buckets and the job history, if no job is unfinished")
+		"also delete the work buckets and their jobs, if none is unfinished and the history is exported or discarded")
+	exportLocation := flags.String("export-history", "",
+		"with --work-bucket: first copy the record of deliveries to this path or `URL`, for 'hopcopy history --work-store'")
+	discardsHistory := flags.Bool("discard-history", false, "with --work-bucket: destroy the record of deliveries")
+	command.MarkFlagsMutuallyExclusive("export-history", "discard-history")
 	providerNames := flags.StringSlice("provisioner", nil, "the `providers` of a cluster whose coordinators you run")
 	command.MarkFlagsMutuallyExclusive("provisioner", "work-bucket")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		var isBucketDeleted bool
 		switch {
+		case !*deletesBucket && (*exportLocation != "" || *discardsHistory):
+			err = wrapExitCode(exitUsage, errors.New("--export-history and --discard-history need --work-bucket"))
 		case len(*providerNames) > 0:
 			err = options.cleanDeployedCluster(command, *providerNames)
 		case options.isRemote() || options.stateDirectory != "" || options.credentialsPath != "":
@@ -39,7 +45,11 @@ func newCleanupCommand(options *globalOptions) *cobra.Command {
 				"'hopcopy init', but --state-dir, --server, --credentials or its HOPCOPY_ setting names another; "+
 				"stop a local cluster with 'hopcopy cluster down'"))
 		default:
-			isBucketDeleted, err = options.cleanRentedCluster(command, *isForced, *deletesBucket)
+			var deletion *rentedcluster.BucketDeletion
+			if *deletesBucket {
+				deletion = &rentedcluster.BucketDeletion{ExportURL: *exportLocation, DiscardsHistory: *discardsHistory}
+			}
+			isBucketDeleted, err = options.cleanRentedCluster(command, *isForced, deletion)
 		}
 		if err != nil {
 			return err
@@ -52,13 +62,25 @@ func newCleanupCommand(options *globalOptions) *cobra.Command {
 }
 
 // cleanRentedCluster reports whether it has deleted all work stores.
-func (o *remoteOptions) cleanRentedCluster(command *cobra.Command, isForced, deletesBucket bool) (bool, error) {
+func (o *remoteOptions) cleanRentedCluster(
+	command *cobra.Command,
+	isForced bool,
+	deletion *rentedcluster.BucketDeletion,
+) (bool, error) {
 	cluster, err := rentedcluster.Open(o.configPath, command.ErrOrStderr())
 	if err != nil {
 		return false, wrapExitCode(exitUsage, err)
 	}
-	err = cluster.DeleteResources(command.Context(), isForced, deletesBucket)
-	return deletesBucket && len(cluster.WorkStores) == 0, err
+	if deletion != nil && deletion.ExportURL != "" {
+		location, export, err := o.openLocation(command.Context(), deletion.ExportURL)
+		if err != nil {
+			return false, wrapExitCode(exitUsage, fmt.Errorf("--export-history: %w", err))
+		}
+		defer export.Close()
+		deletion.Export, deletion.ExportURL = export, location.GetUrl()
+	}
+	err = cluster.DeleteResources(command.Context(), isForced, deletion)
+	return deletion != nil && len(cluster.WorkStores) == 0, err
 }
 
 func (o *remoteOptions) cleanDeployedCluster(command *cobra.Command, providerNames []string) error {

@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -42,7 +43,7 @@ func newJobReportCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "report ID",
 		Short: "Print a job's result for every object, and its itemized bill",
-		Long: "Print a job's result for every object, from its manifest and the delivery records, and its bill.\n" +
+		Long: "Print a job's result for every object, from its manifest and both sides' records, and its bill.\n" +
 			"If no cluster knows the job, --destination PATH reports from that destination's delivery record alone.\n\n" +
 			"Formats:\n" +
 			"  text   every failure, the number of objects by status, and the bill; with --json, every object and the bill\n" +
@@ -51,7 +52,7 @@ func newJobReportCommand(options *globalOptions) *cobra.Command {
 			"  csv    one row for each object and destination\n" +
 			"  b3sum  a list for 'b3sum -c' in a destination directory",
 		Example: "  hopcopy job report job-4f2a\n" +
-			"  hopcopy job report job-4f2a --format csv --destination gcp:europe-west1 > delivery.csv\n" +
+			"  hopcopy job report job-4f2a --format csv --destination ghent > delivery.csv\n" +
 			"  hopcopy job report job-4f2a --format b3sum | (cd /mnt/a && b3sum -c --quiet)",
 		Args: requireArguments(1, 1),
 	}
@@ -59,7 +60,7 @@ func newJobReportCommand(options *globalOptions) *cobra.Command {
 	addsProviderChecksums := command.Flags().Bool("provider-checksums", false,
 		"add the CRC that each destination bucket has of a copy, at one request per object")
 	destination := command.Flags().
-		String("destination", "", "report only the destinations in this `region`, or the one at this path or URL")
+		String("destination", "", "report only the partner with this `name`, the destinations in this region, or the one at this path or URL")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if !slices.Contains(reportFormats, *format) {
 			return wrapExitCode(exitUsage,
@@ -77,28 +78,42 @@ func newJobReportCommand(options *globalOptions) *cobra.Command {
 
 func (r *jobReport) printReport(jobID, destination, format string) error {
 	err := r.fetchJob(jobID)
-	if r.job.GetIsArchived() && format != "bill" {
-		err = fmt.Errorf("the manifest of job %s has expired; use --format bill or --destination LOCATION",
-			jobID)
-	}
 	if err != nil && destination != "" {
 		return r.printDelivery(jobID, destination, format, err)
 	} else if err != nil {
 		return err
 	}
 	if r.job.GetSpec().GetVerification() != nil {
+		if r.job.GetIsArchived() && format != "bill" {
+			return fmt.Errorf("the findings of job %s have expired; use --format bill", jobID)
+		}
 		return r.printVerificationReport(destination, format)
 	}
 	indexes, err := r.selectDestinations(destination)
 	if err != nil {
 		return wrapExitCode(exitUsage, err)
 	}
-	if r.isRemote() && format != "bill" {
-		if err := checkReportDirectories(r.job, indexes); err != nil {
-			return err
+	switch {
+	case format == "bill":
+	case r.job.GetIsArchived():
+		work, err := report.OpenWorkStore(r.command.Context(), r.job, r.getRemotes())
+		if err == nil {
+			defer work.Close()
+			r.objects, err = report.OpenJobRecord(r.command.Context(), work, r.job, indexes)
 		}
+		if r.objects == nil {
+			return r.printDelivery(jobID, destination, format, errors.Join(err, fmt.Errorf(
+				"the manifest of job %s has expired; use --format bill or --destination LOCATION", jobID)))
+		}
+		fmt.Fprintln(r.command.ErrOrStderr(), "The job's manifest has expired, so the report has only what it changed.")
+	default:
+		if r.isRemote() {
+			if err := checkReportDirectories(r.job, indexes); err != nil {
+				return err
+			}
+		}
+		r.objects = report.StreamResults(r.job, indexes, r.getRemotes())
 	}
-	r.objects = report.StreamResults(r.job, indexes, r.getRemotes())
 	if r.addsProviderChecksums {
 		var stores []store.Store
 		for _, index := range indexes {
@@ -144,6 +159,10 @@ func (r *jobReport) fetchJob(id string) error {
 // selectDestinations returns the indexes of the destinations that selector names, or of all if it is empty.
 func (r *jobReport) selectDestinations(selector string) (indexes []int, err error) {
 	destinations := r.job.GetSpec().GetDestinations()
+	if index := slices.IndexFunc(destinations,
+		func(location *hopcopyv1.Location) bool { return selector != "" && selector == location.GetPartner() }); index >= 0 {
+		return []int{index}, nil
+	}
 	var names []string
 	for index, location := range destinations {
 		if selector == "" || selector == location.GetRegion() {
@@ -155,8 +174,12 @@ func (r *jobReport) selectDestinations(selector string) (indexes []int, err erro
 		return indexes, nil
 	}
 	if indexes = r.matchLocation(selector); len(indexes) != 1 {
-		return nil, fmt.Errorf("--destination is %q and matches %d destinations, expected a region, or exactly one of %s",
-			selector, len(indexes), strings.Join(names, ", "))
+		return nil, fmt.Errorf(
+			"--destination is %q and matches %d destinations, expected a partner, a region, or exactly one of %s",
+			selector,
+			len(indexes),
+			strings.Join(names, ", "),
+		)
 	}
 	return indexes, nil
 }
@@ -263,9 +286,9 @@ func (r *jobReport) printSummary(output *bufio.Writer) error {
 		counts[result.ReportedIndex][result.Status]++
 		if result.Cause != "" {
 			_, err = fmt.Fprintf(output, "%s at %s: %q: %s\n",
-				result.Status, result.Region, result.Text, report.EscapeText(result.Cause))
+				result.Status, cmp.Or(result.Partner, result.Region), result.Text, report.EscapeText(result.Cause))
 		} else if result.Status == report.StatusRemovedAtSource || result.Status == report.StatusDeleted {
-			_, err = fmt.Fprintf(output, "%s at %s: %q\n", result.Status, result.Region, result.Text)
+			_, err = fmt.Fprintf(output, "%s at %s: %q\n", result.Status, cmp.Or(result.Partner, result.Region), result.Text)
 		}
 		return err
 	})
@@ -280,7 +303,7 @@ func (r *jobReport) printSummary(output *bufio.Writer) error {
 		}
 		for index, location := range r.job.GetSpec().GetDestinations() {
 			if byStatus := counts[index]; byStatus != nil {
-				fmt.Fprint(output, "\n", location.GetRegion())
+				fmt.Fprint(output, "\n", cmp.Or(location.GetPartner(), location.GetRegion()))
 				for _, status := range report.Statuses {
 					fmt.Fprint(output, "\t", byStatus[status])
 				}

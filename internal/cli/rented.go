@@ -33,7 +33,7 @@ func newRentedCoordinatorCommand() *cobra.Command {
 }
 
 // rentedCommandPattern matches the commands that can use the cluster of 'hopcopy init'.
-var rentedCommandPattern = regexp.MustCompile(`^hopcopy (cp|job \w+|cluster (spend|status|page))$`)
+var rentedCommandPattern = regexp.MustCompile(`^hopcopy (cp|history|job \w+|cluster (spend|status|page))$`)
 
 // selectRentedCluster sets o.rented for a command that names no other cluster, if 'hopcopy init' has run.
 func (o *globalOptions) selectRentedCluster(command *cobra.Command) (err error) {

@@ -151,6 +151,7 @@ func newRootCommand(options *globalOptions) *cobra.Command {
 		newDemoCommand(options),
 		newCopyCommand(options),
 		newJobCommand(options),
+		newHistoryCommand(options),
 		newVerifyCommand(options),
 		newDoctorCommand(options),
 		newClusterCommand(options),

@@ -164,6 +164,12 @@ func (c Cluster) readSettings() (settings, error) {
 	return stored, nil
 }
 
+// LocateWorkStore returns the URL of the work store, which does not exist before the cluster's first start.
+func (c Cluster) LocateWorkStore() (string, error) {
+	stored, err := c.readSettings()
+	return c.getWorkStoreURL(stored), err
+}
+
 // LoadProfile returns the scaled profile that the cluster has, or would start with, under options, and its scale.
 func (c Cluster) LoadProfile(options Options) (*profile.Profile, float64, error) {
 	return c.loadProfile(options, (*profile.Profile).OverlayPrices)

@@ -22,8 +22,9 @@ const cleanupLockTimeout = 5 * time.Second
 
 // DeleteResources deletes the cluster's VMs, disks, addresses and network resources.
 // Unless isForced, it refuses while a job may be active, because that job would forfeit all that it has prepaid.
-// A provider that fails does not prevent the deletions at the others, but keeps the work buckets.
-func (c *Cluster) DeleteResources(ctx context.Context, isForced, deletesWorkBuckets bool) error {
+// A provider that fails does not prevent the deletions at the others, but keeps the work buckets. So does a nil deletion.
+func (c *Cluster) DeleteResources(ctx context.Context, isForced bool, deletion *BucketDeletion) error {
+	deletesWorkBuckets := deletion != nil
 	record, unlock, err := c.lockRecordForCleanup(ctx, isForced)
 	if err != nil {
 		return err
@@ -55,7 +56,7 @@ func (c *Cluster) DeleteResources(ctx context.Context, isForced, deletesWorkBuck
 	if markerErr != nil {
 		return fmt.Errorf("the work buckets are kept: %w", markerErr)
 	}
-	return c.deleteWorkBuckets(ctx, record)
+	return c.deleteWorkBuckets(ctx, record, deletion)
 }
 
 // lockRecordForCleanup is lockRecord, except that it reports a long wait. If isForced, it then first deletes the VMs, as
@@ -120,7 +121,7 @@ func (c *Cluster) releaseProviders(ctx context.Context, names []string) error {
 
 // deleteWorkBuckets deletes hopcopy's files in the buckets that it has created, and then each bucket if it is empty.
 // The caller has held the lock of record and its cleanup markers since before it found no coordinator.
-func (c *Cluster) deleteWorkBuckets(ctx context.Context, record *rentalRecord) error {
+func (c *Cluster) deleteWorkBuckets(ctx context.Context, record *rentalRecord, deletion *BucketDeletion) error {
 	if err := c.checkSoleConfiguration(); err != nil {
 		return fmt.Errorf("the work buckets are kept, because %w", err)
 	}
@@ -131,6 +132,9 @@ func (c *Cluster) deleteWorkBuckets(ctx context.Context, record *rentalRecord) e
 	if index := slices.IndexFunc(jobs, IsUnfinished); index >= 0 {
 		return fmt.Errorf("the work buckets are kept, because job %s is unfinished; finish or cancel it first",
 			jobs[index].GetId())
+	}
+	if err := c.preserveHistory(ctx, deletion); err != nil {
+		return fmt.Errorf("the work buckets are kept: %w", err)
 	}
 	if err := c.recordForgottenJobs(ctx, record, jobs); err != nil {
 		return err

@@ -426,6 +426,7 @@ type Deployment struct {
 	Pool *Pool `protobuf:"bytes,6,opt,name=pool,proto3" json:"pool,omitempty"`
 	// As profile_files, before the coordinator's --allow-region, --deny-region and --network-class.
 	UnrestrictedProfileFiles map[string][]byte `protobuf:"bytes,31,rep,name=unrestricted_profile_files,json=unrestrictedProfileFiles,proto3" json:"unrestricted_profile_files,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	WorkStoreUrl             string            `protobuf:"bytes,620,opt,name=work_store_url,json=workStoreUrl,proto3" json:"work_store_url,omitempty"`
 	unknownFields            protoimpl.UnknownFields
 	sizeCache                protoimpl.SizeCache
 }
@@ -500,6 +501,13 @@ func (x *Deployment) GetUnrestrictedProfileFiles() map[string][]byte {
 		return x.UnrestrictedProfileFiles
 	}
 	return nil
+}
+
+func (x *Deployment) GetWorkStoreUrl() string {
+	if x != nil {
+		return x.WorkStoreUrl
+	}
+	return ""
 }
 
 type Pool struct {
@@ -642,7 +650,7 @@ const file_wire_deployment_proto_rawDesc = "" +
 	"\x16RotateReadTokenRequest\"!\n" +
 	"\tReadToken\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\"\x16\n" +
-	"\x14GetDeploymentRequest\"\xf3\x03\n" +
+	"\x14GetDeploymentRequest\"\x9a\x04\n" +
 	"\n" +
 	"Deployment\x12M\n" +
 	"\rprofile_files\x18\x01 \x03(\v2(.hopcopy.v1.Deployment.ProfileFilesEntryR\fprofileFiles\x12\x14\n" +
@@ -650,7 +658,8 @@ const file_wire_deployment_proto_rawDesc = "" +
 	"\x0fpacket_overhead\x18\x03 \x01(\x01R\x0epacketOverhead\x12#\n" +
 	"\rlease_seconds\x18\x04 \x01(\x01R\fleaseSeconds\x12$\n" +
 	"\x04pool\x18\x06 \x01(\v2\x10.hopcopy.v1.PoolR\x04pool\x12r\n" +
-	"\x1aunrestricted_profile_files\x18\x1f \x03(\v24.hopcopy.v1.Deployment.UnrestrictedProfileFilesEntryR\x18unrestrictedProfileFiles\x1a?\n" +
+	"\x1aunrestricted_profile_files\x18\x1f \x03(\v24.hopcopy.v1.Deployment.UnrestrictedProfileFilesEntryR\x18unrestrictedProfileFiles\x12%\n" +
+	"\x0ework_store_url\x18\xec\x04 \x01(\tR\fworkStoreUrl\x1a?\n" +
 	"\x11ProfileFilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1aK\n" +

@@ -64,7 +64,7 @@ func (f *twoMachineFixture) startSuspendedCommand(
 
 // startSuspendedCleanup stops the first machine's cleanup after its checks, and before it deletes rented-v1/.
 func (f *twoMachineFixture) startSuspendedCleanup() *harness.Process {
-	return f.startSuspendedCommand(f.cli, identity.MountDirectory, "cleanup", "--work-bucket")
+	return f.startSuspendedCommand(f.cli, identity.MountDirectory, "cleanup", "--work-bucket", "--discard-history")
 }
 
 func (f *twoMachineFixture) resumeCommand(process *harness.Process) harness.Result {
@@ -78,7 +78,7 @@ func TestNoMachineRentsACoordinatorDuringTheDeletionOfTheWorkBucket(t *testing.T
 	cleanup := f.startSuspendedCleanup()
 	require.Contains(t, f.second.RunCommand(f.ctx, f.buildCopyArguments()...).Stderr, otherCleanupMessage)
 	require.Empty(t, f.cloud.ListVMs())
-	require.Contains(t, f.second.RunCommand(f.ctx, "cleanup", "--work-bucket").Stderr, otherCleanupMessage)
+	require.Contains(t, f.second.RunCommand(f.ctx, "cleanup", "--work-bucket", "--discard-history").Stderr, otherCleanupMessage)
 
 	result := f.resumeCommand(cleanup)
 	require.Zero(t, result.ExitCode, result.Stderr)
@@ -115,7 +115,7 @@ func TestMarkerOfAKilledCleanupIsDeleted(t *testing.T) {
 	killCleanup()
 	killCleanup()
 	require.Equal(t, 1, strings.Count(f.runRclone("lsf", "-R", "--files-only", "s3:"), "/cleanups/"))
-	harness.RequireDocument[any](f.ctx, t, f.second, 0, "cleanup", "--work-bucket", "--force")
+	harness.RequireDocument[any](f.ctx, t, f.second, 0, "cleanup", "--work-bucket", "--discard-history", "--force")
 	require.Equal(t, "bucket/\n", f.runRclone("lsf", "s3:"))
 }
 

@@ -75,7 +75,7 @@ func TestDestinationOfACanceledJobIsFreeAfterItsWorkBucketIsDeleted(t *testing.T
 	withoutBudget := f.cli
 	withoutBudget.Environment = append(slices.Clone(f.cli.Environment), "HOPCOPY_MONTHLY_BUDGET=0.1")
 	harness.RequireDocument[any](f.ctx, t, withoutBudget, 0, "job", "cancel", job.ID)
-	fetchDocument[any](f, 0, "cleanup", "--work-bucket")
+	fetchDocument[any](f, 0, "cleanup", "--work-bucket", "--discard-history")
 	require.True(t, f.isDestinationClaimed())
 	f.runRclone("copy", f.joinPath("profile"), "gs:bucket/small")
 	fetchDocument[any](f, 0, "cp", "gs://bucket/small", f.locations[1], "--max-cost", "20")
@@ -86,7 +86,7 @@ func TestWorkBucketIsDeletedAfterARotationOfTheReadToken(t *testing.T) {
 	f := newFixture(t, fakecloud.Config{}, units.MB)
 	_, bucketName, _ := strings.Cut(f.runInit("").WorkStores[0], "=s3://")
 	f.runRclone("touch", "s3:"+bucketName+"/.hopcopy/read-token-salt")
-	fetchDocument[any](f, 0, "cleanup", "--work-bucket")
+	fetchDocument[any](f, 0, "cleanup", "--work-bucket", "--discard-history")
 	require.Equal(t, "bucket/\n", f.runRclone("lsf", "s3:"))
 }
 

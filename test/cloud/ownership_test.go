@@ -96,7 +96,7 @@ func TestCleanupReportsWhetherItHasDeletedTheWorkBucket(t *testing.T) {
 	f := newFixture(t, fakecloud.Config{}, units.MB)
 	for _, flags := range [][]string{nil, {"--work-store", "s3://bucket/work"}} {
 		fetchDocument[any](f, 0, append([]string{"init", "--profile", f.joinPath("profile")}, flags...)...)
-		document := fetchDocument[map[string]any](f, 0, "cleanup", "--work-bucket")
+		document := fetchDocument[map[string]any](f, 0, "cleanup", "--work-bucket", "--discard-history")
 		require.Equal(t, flags == nil, document["work_bucket_deleted"], "%q", flags)
 	}
 }
@@ -113,12 +113,12 @@ func TestSecondConfigurationFileCannotDeleteTheWorkBucketOfTheFirst(t *testing.T
 	content, err := os.ReadFile(f.joinPath(".config/hopcopy/hopcopy.conf"))
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(trialPath, content, 0o600))
-	require.Contains(t, f.cli.RunCommand(f.ctx, "cleanup", "--work-bucket", "--config", trialPath).Stderr,
+	require.Contains(t, f.cli.RunCommand(f.ctx, "cleanup", "--work-bucket", "--discard-history", "--config", trialPath).Stderr,
 		"share the cluster")
 	require.Equal(t, buckets, f.runRclone("lsf", "s3:"))
 
 	require.NoError(t, os.Rename(trialPath, f.joinPath(".config/hopcopy/hopcopy.conf.bak")))
-	fetchDocument[any](f, 0, "cleanup", "--work-bucket")
+	fetchDocument[any](f, 0, "cleanup", "--work-bucket", "--discard-history")
 	require.Equal(t, "bucket/\n", f.runRclone("lsf", "s3:"))
 }
 

@@ -40,7 +40,7 @@ func TestCopiedConfigurationDoesNotIgnoreANewerWorkStore(t *testing.T) {
 
 	copyConfiguration()
 	require.InDelta(t, 10-first.SpentUSD, fetchDocument[harness.Job](f, 0, f.buildCopyArguments()...).MaxCostUSD, 1e-6)
-	fetchDocument[any](f, 0, "cleanup", "--work-bucket")
+	fetchDocument[any](f, 0, "cleanup", "--work-bucket", "--discard-history")
 	require.Equal(t, "bucket/\n", f.runRclone("lsf", "s3:"))
 }
 

@@ -3,6 +3,7 @@ package cloud
 import (
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"syscall"
@@ -56,7 +57,15 @@ func TestInitAndCopySurviveALostVMAndAnExhaustedQuota(t *testing.T) {
 			requireNoSecret(t, "the records", records)
 			require.True(t, relay == akamaiRegion || strings.Contains(records, "the account's quota is exhausted"))
 
-			fetchDocument[any](f, 0, "cleanup", "--work-bucket")
+			vmCount := len(f.cloud.ListVMs())
+			deliveries := f.cli.RunCommand(f.ctx, "history", "**", "--format", "csv").Stdout
+			require.Equal(t, 2*int(job.ObjectsTotal), strings.Count(deliveries, ","+job.ID+","))
+			require.Len(t, f.cloud.ListVMs(), vmCount)
+			require.Contains(t, fetchDocument[map[string]any](f, 1, "cleanup", "--work-bucket")["error"], "--export-history")
+			exportDirectory := filepath.Join(t.TempDir(), "export")
+			fetchDocument[any](f, 0, "cleanup", "--work-bucket", "--export-history", exportDirectory)
+			require.Equal(t, deliveries,
+				f.cli.RunCommand(f.ctx, "history", "**", "--format", "csv", "--work-store", exportDirectory).Stdout)
 			require.Empty(t, f.cloud.ListResources())
 			require.Equal(t, "bucket/\n", f.runRclone("lsf", "s3:"))
 			f.requireDone(job)
@@ -170,7 +179,7 @@ func TestEachSourceRegionGetsItsOwnWorkStoreAndCoordinator(t *testing.T) {
 	require.Regexp(t, `Total +\$0\.[4-9]`, f.cli.RunCommand(f.ctx, "cluster", "spend").Stdout,
 		"two coordinators cost $0.45")
 
-	fetchDocument[any](f, 0, "cleanup", "--work-bucket")
+	fetchDocument[any](f, 0, "cleanup", "--work-bucket", "--discard-history")
 	require.Len(t, fetchDocument[harness.JobList](f, 0, "job", "list").Jobs, 1)
 }
 

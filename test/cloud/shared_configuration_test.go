@@ -62,7 +62,7 @@ func TestCleanupExcludesOtherCommandsWhileItUsesTheWorkBucket(t *testing.T) {
 	}}, units.MB)
 	f.runInit("")
 	lockPath.Store(new(f.joinPath(".config/hopcopy/cluster/rental.lock")))
-	fetchDocument[any](f, 0, "cleanup", "--work-bucket")
+	fetchDocument[any](f, 0, "cleanup", "--work-bucket", "--discard-history")
 	require.Positive(t, lockedCount.Load())
 	require.Zero(t, unlockedCount.Load())
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -115,12 +116,14 @@ func TestReportFormatsKeepEveryKey(t *testing.T) {
 	require.NoError(t, err)
 	for _, row := range rows[1:] {
 		require.NotRegexp(t, `^[-=+@]`, row[0])
-		exactKey, err := hex.DecodeString(row[len(row)-1])
+		exactKey, err := hex.DecodeString(row[slices.Index(rows[0], "key_hex")])
 		require.NoError(t, err)
 		rowKeys = append(rowKeys, cmp.Or(string(exactKey), row[0]))
 	}
 	require.ElementsMatch(t, keys, rowKeys)
-	require.Regexp(t, `(?s)gcp:west +14 +0.*Link aws:source -> .*VMs in aws:source.*Retries`, readReport("text"))
+	require.Regexp(t, `(?s)gcp:west +14 +0.*Share of gcp:west`, readReport("text"))
+	require.Regexp(t, `(?s)gcp:west +14 +0.*Link aws:source -> .*VMs in aws:source.*Retries`,
+		f.cli.RunCommand(f.ctx, "job", "report", job.ID).Stdout)
 
 	bill := fetchDocument[jobReport](f, 0, "job", "report", job.ID, "--format", "bill").Bill
 	totalUSD := bill.RequestsUSD + bill.ForfeitedUSD

@@ -68,15 +68,16 @@ type JobList struct {
 
 // Destination is a job's progress at one destination.
 type Destination struct {
-	Partner         string `json:"partner"`
-	Region          string `json:"region"`
-	ObjectsVerified int64  `json:"objects_verified"`
-	BytesVerified   int64  `json:"bytes_verified"`
-	BytesDelivered  int64  `json:"bytes_delivered"`
-	ObjectsNeeded   int64  `json:"objects_needed"`
-	BytesNeeded     int64  `json:"bytes_needed"`
-	ObjectsReused   int64  `json:"objects_reused"`
-	BytesReused     int64  `json:"bytes_reused"`
+	Partner         string  `json:"partner"`
+	Region          string  `json:"region"`
+	ObjectsVerified int64   `json:"objects_verified"`
+	BytesVerified   int64   `json:"bytes_verified"`
+	BytesDelivered  int64   `json:"bytes_delivered"`
+	ObjectsNeeded   int64   `json:"objects_needed"`
+	BytesNeeded     int64   `json:"bytes_needed"`
+	ObjectsReused   int64   `json:"objects_reused"`
+	BytesReused     int64   `json:"bytes_reused"`
+	CostUSD         float64 `json:"cost_usd"`
 }
 
 // Event is an entry of a job's history.

@@ -137,10 +137,12 @@ func (w *world) checkJob(run *jobRun, job *hopcopyv1.Job, err error) {
 	}
 	result := w.readResult(job, copied)
 	result.IsCancelRequested = run.isCancelRequested.Load()
+	ended := endedJob{job, copied, result.RowsByPath}
 	w.buckets.RunLocked(func() {
 		expected.CheckResult(result)
-		w.lastRows = result.RowsByPath
+		w.lastRows, w.endedJobs = result.RowsByPath, append(w.endedJobs, ended)
 	})
+	w.checkSendersRecord(ended)
 }
 
 // isCopy reports whether there is a .hopcopy directory in or above root.

@@ -14,6 +14,21 @@ import (
 	"github.com/hopcopy/hopcopy/test/model/oracle"
 )
 
+func (w *world) readReport(job *hopcopyv1.Job) (rows []report.Result) {
+	indexes := make([]int, len(job.GetSpec().GetDestinations()))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	err := report.StreamResults(job, indexes, noRemotes)(w.ctx, func(results []report.Result) error {
+		rows = append(rows, results...)
+		return nil
+	})
+	if err != nil {
+		w.addViolation("report error", "%v", err)
+	}
+	return rows
+}
+
 // readResult runs job report for a job that has ended, and compares it with the job's status.
 func (w *world) readResult(job *hopcopyv1.Job, copied *history.Copy) oracle.Result {
 	result := oracle.Result{
@@ -22,18 +37,7 @@ func (w *world) readResult(job *hopcopyv1.Job, copied *history.Copy) oracle.Resu
 	}
 	w.logger.Info("ended", "state", result.State, "reason", result.Reason)
 	w.coverage.addCase("job " + result.State)
-	indexes := make([]int, len(copied.Destinations))
-	for index := range indexes {
-		indexes[index] = index
-	}
-	var rows []report.Result
-	err := report.StreamResults(job, indexes, noRemotes)(w.ctx, func(results []report.Result) error {
-		rows = append(rows, results...)
-		return nil
-	})
-	if err != nil {
-		w.addViolation("report error", "%v", err)
-	}
+	rows := w.readReport(job)
 	w.buckets.RunLocked(func() {
 		for _, row := range rows {
 			path := copied.Destinations[row.ReportedIndex] + history.Path(row.Text)

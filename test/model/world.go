@@ -55,6 +55,8 @@ type world struct {
 	contentsByHash     map[uint64]history.Content
 	contentsByChecksum map[string]history.Content
 	bytesByContent     map[history.Content][]byte
+	objectChanges      map[objectChange]bool
+	endedJobs          []endedJob
 	// lastRows is the report of the last job.
 	lastRows map[history.Path]oracle.Row
 }
@@ -71,6 +73,7 @@ func runHistory(
 		logger: newLogger(log), coverage: coverage, model: oracle.NewModel(), jobsByID: map[string]*oracle.Job{},
 		contentsByHash: map[uint64]history.Content{}, contentsByChecksum: map[string]history.Content{},
 		bytesByContent: map[history.Content][]byte{}, isSourceBucket: map[string]bool{},
+		objectChanges: map[objectChange]bool{},
 	}
 	var shardKeyCount int64
 	var rangeBytes units.Bytes
@@ -121,6 +124,10 @@ func runHistory(
 		}
 	}
 	w.joinGroup()
+	if violation == nil {
+		w.checkReportsAfterEmptying()
+		w.buckets.RunLocked(func() { violation = w.model.GetViolation() })
+	}
 	return violation
 }
 
@@ -279,6 +286,7 @@ func (w *world) observeChange(change membucket.Change) {
 	root, isMarker := strings.CutSuffix(string(path), markerName)
 	switch {
 	case change.Request == nil:
+		w.noteChange("", path, w.convertObject(change.New))
 		w.model.RecordEdit(path, w.convertObject(change.New))
 	case change.Bucket.Name == workBucket:
 	case isMetadata(change.Name) && !isMarker:
@@ -293,6 +301,7 @@ func (w *world) observeChange(change membucket.Change) {
 		if change.Request.IsLate {
 			w.coverage.addCase("late write")
 		}
+		w.noteChange(caller.Launch.GetJobId(), path, w.convertObject(change.New))
 		w.findJob(caller).CheckWrite(oracle.Write{
 			Path: path, Object: w.convertObject(change.New), IsLate: change.Request.IsLate, IsRetry: change.Request.IsRetry,
 			IsPlainS3Write: change.Bucket.HasContentTags && change.New != nil && change.New.PartCount == 0,

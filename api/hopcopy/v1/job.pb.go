@@ -1566,8 +1566,10 @@ type Job struct {
 	// The job has stopped, but keeps its active state until the work store records that, which needs an operator or has
 	// failed for longer than a job waits out an outage.
 	IsStopOverdue bool `protobuf:"varint,210,opt,name=is_stop_overdue,json=isStopOverdue,proto3" json:"is_stop_overdue,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// By destination: the list price of the direct link from the source at submit, which weighs its share of the bill.
+	DirectUsdPerGb []float64 `protobuf:"fixed64,620,rep,packed,name=direct_usd_per_gb,json=directUsdPerGb,proto3" json:"direct_usd_per_gb,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -1899,6 +1901,13 @@ func (x *Job) GetIsStopOverdue() bool {
 		return x.IsStopOverdue
 	}
 	return false
+}
+
+func (x *Job) GetDirectUsdPerGb() []float64 {
+	if x != nil {
+		return x.DirectUsdPerGb
+	}
+	return nil
 }
 
 // A Diagnosis says what limits a job now, and how it is expected to end.
@@ -3999,7 +4008,7 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\aseconds\x18\x02 \x01(\x01R\aseconds\"H\n" +
 	"\x0fLinkMeasurement\x12\x1e\n" +
 	"\vgbps_per_vm\x18\x01 \x01(\x01R\tgbpsPerVm\x12\x15\n" +
-	"\x06rtt_ms\x18\x02 \x01(\x01R\x05rttMs\"\xb8\x12\n" +
+	"\x06rtt_ms\x18\x02 \x01(\x01R\x05rttMs\"\xe4\x12\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
 	"\x04spec\x18\x02 \x01(\v2\x13.hopcopy.v1.JobSpecR\x04spec\x12*\n" +
@@ -4047,7 +4056,8 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"isArchived\x12=\n" +
 	"\x1apending_notification_count\x18\x8c\x01 \x01(\x05R\x18pendingNotificationCount\x12+\n" +
 	"\x11has_invalid_input\x18\xc8\x01 \x01(\bR\x0fhasInvalidInput\x12'\n" +
-	"\x0fis_stop_overdue\x18\xd2\x01 \x01(\bR\risStopOverdue\x1aJ\n" +
+	"\x0fis_stop_overdue\x18\xd2\x01 \x01(\bR\risStopOverdue\x12*\n" +
+	"\x11direct_usd_per_gb\x18\xec\x04 \x03(\x01R\x0edirectUsdPerGb\x1aJ\n" +
 	"\x1cMonthlySpentNanodollarsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aL\n" +

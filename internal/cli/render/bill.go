@@ -109,6 +109,11 @@ func printLinkCharges(output io.Writer, charges []*hopcopyv1.LinkCharge) {
 func PrintBill(output io.Writer, job *hopcopyv1.Job) {
 	bill := job.GetBill()
 	fmt.Fprintln(output, "ITEM\tQUANTITY\tCOST")
+	if bill == nil {
+		printShares(output, job)
+		fmt.Fprintf(output, "Total\t\t%v\n", units.Money(job.GetSpentNanodollars()))
+		return
+	}
 	printLinkCharges(output, bill.GetLinks())
 	for _, charge := range bill.GetVms() {
 		if strings.HasPrefix(charge.GetRegion(), "coordinator-") {
@@ -126,4 +131,19 @@ func PrintBill(output io.Writer, job *hopcopyv1.Job) {
 	printLinkShare(output, "TCP retransmissions", bill, (*hopcopyv1.LinkCharge).GetRetransmittedBytes)
 	fmt.Fprintf(output, "Retries, included in the links\t%v\t%v\n",
 		units.Bytes(job.GetBytesResent()), units.Money(bill.GetRetryNanodollars()))
+	if len(job.GetSpec().GetDestinations()) > 1 {
+		printShares(output, job)
+	}
+}
+
+func printShares(output io.Writer, job *hopcopyv1.Job) {
+	for index, share := range job.DivideCost(job.GetSpentNanodollars()) {
+		location := job.GetSpec().GetDestinations()[index]
+		fmt.Fprintf(
+			output,
+			"Share of %s\t\t%v\n",
+			cmp.Or(location.GetPartner(), FormatLocation(location)),
+			units.Money(share),
+		)
+	}
 }

@@ -63,6 +63,7 @@ type destinationDocument struct {
 	RemainingSeconds *float64 `json:"remaining_seconds,omitempty"`
 	IsComplete       bool     `json:"is_complete"`
 	Separation       string   `json:"separation,omitempty"`
+	CostUSD          float64  `json:"cost_usd"`
 	deliveryDocument
 }
 
@@ -123,8 +124,10 @@ func BuildJobDocument(job *hopcopyv1.Job) JobDocument {
 			MinCostUSD: document.RequiredCostUSD, MaxThroughputGbps: job.GetMaxThroughputGbps(),
 		}
 	}
+	shares := job.DivideCost(job.GetSpentNanodollars())
 	for index := range job.GetDestinations() {
 		document.Destinations = append(document.Destinations, buildDestinationDocument(job, index))
+		document.Destinations[index].CostUSD = units.Money(shares[index]).USD()
 	}
 	for _, failure := range job.GetFailures() {
 		document.Failures = append(document.Failures,
@@ -175,6 +178,7 @@ func PrintJobSummary(output io.Writer, job *hopcopyv1.Job) {
 			FormatObjectCount(progress.GetObjectsChecked()), units.Bytes(progress.GetBytesChecked()))
 	}
 	printSelectionReport(output, job)
+	shares := job.DivideCost(job.GetSpentNanodollars())
 	for index, progress := range job.GetDestinations() {
 		fmt.Fprintf(output, "Destination\t%s: lacked %s (%v); %d verified (%v)\n",
 			FormatLocation(job.GetSpec().GetDestinations()[index]),
@@ -189,6 +193,9 @@ func PrintJobSummary(output io.Writer, job *hopcopyv1.Job) {
 				100*float64(reused)/float64(progress.GetBytesNeeded()))
 		}
 		printDeliveryDetails(output, job, index)
+		if len(shares) > 1 {
+			fmt.Fprintf(output, "  Share\t%v of the spend\n", units.Money(shares[index]))
+		}
 	}
 	if job.GetHasUncomparedCopies() {
 		fmt.Fprintln(output, "In place\tsome copies are not compared yet, and count as equal; any that differ cost more")

@@ -22,6 +22,9 @@ func FormatObjectCount(count int64) string {
 
 // FormatSpend returns text such as "$1.00 of $2.00".
 func FormatSpend(job *hopcopyv1.Job) string {
+	if job.GetMaxCostNanodollars() == 0 && job.GetBill() == nil { // The view of one partner has neither.
+		return units.Money(job.GetSpentNanodollars()).String()
+	}
 	return fmt.Sprintf("%v of %v", units.Money(job.GetSpentNanodollars()), units.Money(job.GetMaxCostNanodollars()))
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
@@ -16,7 +17,7 @@ import (
 func describeReceipt(jobID string, location *hopcopyv1.Location, stored *receipt.Receipt, status Status) Result {
 	result := Result{
 		Key: NewKey(stored.Key), Kind: kindNames[stored.Kind], Size: stored.Size,
-		Region: location.GetRegion(), Destination: location.GetUrl(), Status: status,
+		Region: location.GetRegion(), Destination: location.GetUrl(), Partner: location.GetPartner(), Status: status,
 	}
 	if stored.DestinationVersion == "" && status != StatusRemovedAtSource && status != StatusDeleted {
 		result.Status = StatusUnproven
@@ -25,11 +26,19 @@ func describeReceipt(jobID string, location *hopcopyv1.Location, stored *receipt
 	}
 	result.isDeliveredByJob = stored.JobID == jobID
 	result.version = stored.DestinationVersion
-	result.Checksum = hex.EncodeToString(stored.Checksum[:])
+	result.Checksum = formatChecksum(stored.Checksum)
 	if stored.UnixSeconds != 0 {
 		result.Time = time.Unix(stored.UnixSeconds, 0).UTC().Format(time.RFC3339)
 	}
 	return result
+}
+
+// formatChecksum returns "" for the zero value.
+func formatChecksum(digest checksum.Digest) string {
+	if digest == (checksum.Digest{}) {
+		return ""
+	}
+	return hex.EncodeToString(digest[:])
 }
 
 // StreamDelivery streams what a job delivered, deleted or first found removed, from its delivery record alone.

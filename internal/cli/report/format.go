@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/csv"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/base/system"
+	"github.com/hopcopy/hopcopy/internal/job/history"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
@@ -28,16 +28,16 @@ func VisitResults(ctx context.Context, objects pipeline.Stream[[]Result], visit 
 const objectsPerBatch = 1024
 
 // formatBatches streams what formatBatch returns for consecutive objects, in their order.
-func formatBatches(
-	objects pipeline.Stream[[]Result], formatBatch func(output *bytes.Buffer, batch [][]Result) error,
+func formatBatches[Row any](
+	objects pipeline.Stream[[]Row], formatBatch func(output *bytes.Buffer, batch [][]Row) error,
 ) pipeline.Stream[[]byte] {
 	batches := pipeline.Batch(
 		objects,
 		objectsPerBatch,
 		objectsPerBatch,
-		func(results []Result) int { return len(results) },
+		func(results []Row) int { return len(results) },
 	)
-	return pipeline.Map(batches, 2*system.CountCores(), func(_ context.Context, batch [][]Result) ([]byte, error) {
+	return pipeline.Map(batches, 2*system.CountCores(), func(_ context.Context, batch [][]Row) ([]byte, error) {
 		const typicalRowBytes = 320
 		output := bytes.NewBuffer(make([]byte, 0, typicalRowBytes*len(batch)))
 		err := formatBatch(output, batch)
@@ -45,7 +45,8 @@ func formatBatches(
 	})
 }
 
-func writeAll(ctx context.Context, output io.Writer, texts pipeline.Stream[[]byte]) error {
+// WriteAll writes each of texts.
+func WriteAll(ctx context.Context, output io.Writer, texts pipeline.Stream[[]byte]) error {
 	return texts(ctx, func(text []byte) error {
 		_, err := output.Write(text)
 		return err
@@ -70,17 +71,17 @@ func StreamJSONLines(objects pipeline.Stream[[]Result]) pipeline.Stream[[]byte] 
 
 // WriteJSONLines writes one line for each result.
 func WriteJSONLines(ctx context.Context, output io.Writer, objects pipeline.Stream[[]Result]) error {
-	return writeAll(ctx, output, StreamJSONLines(objects))
+	return WriteAll(ctx, output, StreamJSONLines(objects))
 }
 
 // WriteCSV writes a header and one row for each result. A key that had to be escaped is repeated exactly in
 // hexadecimal.
 func WriteCSV(ctx context.Context, output io.Writer, objects pipeline.Stream[[]Result]) error {
-	const header = "key,kind,size,region,destination,status,blake3,cause,time,provider_checksum,key_hex\n"
+	const header = "key,kind,size,region,destination,status,blake3,cause,time,provider_checksum,key_hex,partner\n"
 	if _, err := io.WriteString(output, header); err != nil {
 		return err
 	}
-	return writeAll(ctx, output, formatBatches(objects, func(output *bytes.Buffer, batch [][]Result) error {
+	return WriteAll(ctx, output, formatBatches(objects, func(output *bytes.Buffer, batch [][]Result) error {
 		table := csv.NewWriter(output)
 		for _, results := range batch {
 			for i := range results {
@@ -95,11 +96,7 @@ func WriteCSV(ctx context.Context, output io.Writer, objects pipeline.Stream[[]R
 }
 
 func writeRow(table *csv.Writer, result *Result) error {
-	keyCell := EscapeCell(result.Text)
-	encodedKey := ""
-	if keyCell != result.Text {
-		encodedKey = hex.EncodeToString([]byte(result.Text))
-	}
+	keyCell, encodedKey := result.formatCells()
 	return table.Write([]string{
 		keyCell,
 		result.Kind,
@@ -112,6 +109,7 @@ func writeRow(table *csv.Writer, result *Result) error {
 		result.Time,
 		result.ProviderChecksum,
 		encodedKey,
+		EscapeCell(result.Partner),
 	})
 }
 
@@ -124,10 +122,11 @@ func WriteChecksumList(
 	ctx context.Context, output io.Writer, objects pipeline.Stream[[]Result],
 ) (omittedCount int64, err error) {
 	var unverified, omitted atomic.Int64
-	err = writeAll(ctx, output, formatBatches(objects, func(output *bytes.Buffer, batch [][]Result) error {
+	err = WriteAll(ctx, output, formatBatches(objects, func(output *bytes.Buffer, batch [][]Result) error {
 		for _, results := range batch {
 			results = slices.DeleteFunc(results, func(result Result) bool {
 				return result.Status == StatusDeferred || result.Status == StatusDeleted ||
+					result.Status == history.UnconfirmedDeletion.GetStatus() ||
 					result.Status == StatusRemovedAtSource && !result.isDeliveredByJob
 			})
 			if len(results) == 0 {

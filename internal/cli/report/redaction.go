@@ -15,33 +15,40 @@ import (
 // hiddenCause replaces the cause of a failure that names an unreported destination.
 const hiddenCause = "the recorded cause concerns another destination"
 
-// HideOtherDestinations returns a copy of job with only the destinations at reportedIndexes, and without the fields
-// that may name another destination or a key that only another one gets.
+// HideOtherDestinations returns job as if it had only the destinations at reportedIndexes, and had cost their shares.
+// It copies only the fields that say nothing of the others.
 func HideOtherDestinations(job *hopcopyv1.Job, reportedIndexes []int) *hopcopyv1.Job {
 	job = proto.CloneOf(job)
-	job.Reason = ""
-	job.NextStep = ""
-	job.Failures = nil
-	job.Events = nil
-	job.Warnings = nil
-	job.SelectionReport = nil
-	job.Diagnosis = nil
-	// The routes of a plan refer to destinations by their index.
-	job.Plan = nil
-	job.AdmittedPlan = nil
-	var locations []*hopcopyv1.Location
-	var destinations []*hopcopyv1.DestinationProgress
-	for _, index := range reportedIndexes {
-		job.Spec.Destinations[index].Rules = nil
-		locations = append(locations, job.Spec.Destinations[index])
-		if index < len(job.Destinations) {
-			job.Destinations[index].Separation = ""
-			destinations = append(destinations, job.Destinations[index])
-		}
+	spec := job.GetSpec()
+	shown := &hopcopyv1.Job{
+		Id: job.GetId(), State: job.GetState(), SubmitTime: job.GetSubmitTime(), ElapsedSeconds: job.GetElapsedSeconds(),
+		IsArchived: job.GetIsArchived(),
+		Spec:       &hopcopyv1.JobSpec{Source: spec.GetSource(), DryRun: spec.GetDryRun(), Selection: spec.GetSelection()},
 	}
-	job.Spec.Destinations = locations
-	job.Destinations = destinations
-	return job
+	shares := job.DivideCost(job.GetSpentNanodollars())
+	for _, index := range reportedIndexes {
+		spec.Destinations[index].Rules = nil
+		shown.Spec.Destinations = append(shown.Spec.Destinations, spec.Destinations[index])
+		shown.SpentNanodollars += shares[index]
+		if index < len(job.DirectUsdPerGb) {
+			shown.DirectUsdPerGb = append(shown.DirectUsdPerGb, job.DirectUsdPerGb[index])
+		}
+		if index >= len(job.Destinations) {
+			continue
+		}
+		progress := job.Destinations[index]
+		progress.Separation = ""
+		// Of several destinations, the largest figure is a lower bound on that of their union.
+		omissions := progress.GetOmissions()
+		shown.ObjectsTotal = max(shown.ObjectsTotal, job.GetObjectsTotal()-omissions.GetObjectsOmitted())
+		shown.BytesTotal = max(shown.BytesTotal, job.GetBytesTotal()-omissions.GetBytesOmitted())
+		shown.ObjectsFailed = max(shown.ObjectsFailed, progress.GetCounts().GetFailed())
+		if omissions != nil {
+			omissions.ObjectsOmitted, omissions.BytesOmitted = 0, 0
+		}
+		shown.Destinations = append(shown.Destinations, progress)
+	}
+	return shown
 }
 
 // HideOtherCauses removes each cause that contains the URL of a destination of job outside reportedIndexes.

@@ -1,5 +1,5 @@
-// Package report derives a job's per-object results from its manifest and the destinations' delivery records,
-// in bounded memory.
+// Package report derives a job's per-object results from its manifest, the sender's record and the destinations'
+// receipts, in bounded memory.
 package report
 
 import (
@@ -17,6 +17,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/system"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
+	"github.com/hopcopy/hopcopy/internal/job/history"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/migration"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
@@ -47,7 +48,7 @@ const (
 	StatusDeleted         = decision.StatusDeleted
 )
 
-// StatusUnproven means that the object's receipt and delivery record are lost, or that verify found the copy altered.
+// StatusUnproven means that neither side has a record of the object, or that verify found the copy altered.
 const StatusUnproven Status = "unproven"
 
 // Statuses lists every Status.
@@ -63,6 +64,7 @@ type Result struct {
 	Size        units.Bytes `json:"size"`
 	Region      string      `json:"region"`
 	Destination string      `json:"destination"`
+	Partner     string      `json:"partner,omitempty"`
 	Status      Status      `json:"status"`
 	// Checksum is hexadecimal, and set only if a receipt proves the delivery.
 	Checksum string `json:"blake3,omitempty"`
@@ -120,14 +122,14 @@ func StreamResults(job *hopcopyv1.Job, destinationIndexes []int, remotes remote.
 			url := location.GetUrl()
 			target, err := remotes.OpenStore(ctx, location, "")
 			if err != nil {
-				return err
+				return fmt.Errorf("%w%s", err, describeHistoryCommand(job))
 			}
 			defer target.Close()
 			own, ownErr := receipt.OpenJobReceipts(ctx, target, job.GetId())
 			getHistory := sync.OnceValues(func() (*receipt.Table, error) { return receipt.OpenHistory(ctx, target) })
 			current, currentErr := receipt.OpenTable(ctx, target)
 			if err := cmp.Or(ownErr, currentErr); err != nil {
-				return fmt.Errorf("destination %s: %w", url, err)
+				return fmt.Errorf("destination %s: %w%s", url, err, describeHistoryCommand(job))
 			}
 			destinations = append(destinations, destination{
 				job, index, reportedIndex, own, current, getHistory, &sync.Map{}, target, &sync.Map{},
@@ -152,6 +154,7 @@ func joinReceipts(
 	if job.GetState() != hopcopyv1.JobState_JOB_STATE_DONE {
 		segments = omitUncounted(job, passes.StreamUntilGap(job.GetPass()))
 	}
+	record := history.NewIndex(work, receipt.ComputeSourceID(job.GetSpec().GetSource()))
 	var objectCount atomic.Int64
 	err := pipeline.Map(
 		segments,
@@ -170,8 +173,12 @@ func joinReceipts(
 			for i := range objects {
 				objects[i] = results[i*len(destinations):][:0:len(destinations)]
 			}
-			for _, target := range destinations {
-				if err := target.appendResults(ctx, segment, objects); err != nil {
+			proofs, err := lookupProofs(ctx, record, destinations, segment.Entries)
+			if err != nil {
+				return nil, err
+			}
+			for index, target := range destinations {
+				if err := target.appendResults(ctx, segment, proofs[index], objects); err != nil {
 					return nil, err
 				}
 			}
@@ -191,14 +198,18 @@ func joinReceipts(
 }
 
 // appendResults appends the result of segment.Entries[i], if it concerns this destination, to objects[i].
-func (d destination) appendResults(ctx context.Context, segment manifest.Segment, objects [][]Result) error {
+func (d destination) appendResults(
+	ctx context.Context, segment manifest.Segment, proofs []proof, objects [][]Result,
+) error {
 	entries := segment.Entries
 	receipts, err := d.lookupOwnReceipts(ctx, entries)
 	if err != nil {
 		return err
 	}
 	err = cmp.Or(d.applyInvalidations(ctx, receipts), d.addEarlierReceipts(ctx, entries, receipts))
+	hasFinalRecord := d.hasWrittenAllReceipts() || d.hasLostReceipts()
 	for i := range receipts {
+		d.applyProof(&entries[i], &proofs[i], &receipts[i], hasFinalRecord)
 		isReportedLast := receipts[i].State == receipt.StateDeleted && d.reportsDeletionsLast()
 		if d.getPlannedStatus(&entries[i]) != "" && !isReportedLast {
 			result := d.buildResult(&entries[i], &receipts[i])
@@ -385,7 +396,8 @@ func (d destination) buildResult(entry *manifest.Entry, stored *receipt.Receipt)
 	}
 	result := Result{
 		Key: NewKey(entry.Key), Kind: kindNames[entry.Kind], Size: entry.Size,
-		Region: location.GetRegion(), Destination: location.GetUrl(), Status: decided.GetStatus(),
+		Region: location.GetRegion(), Destination: location.GetUrl(), Partner: location.GetPartner(),
+		Status: decided.GetStatus(),
 	}
 	if isProved {
 		result = describeReceipt(d.job.GetId(), location, stored, result.Status)

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"encoding/hex"
 	"fmt"
 	"slices"
 	"strconv"
@@ -24,6 +25,14 @@ func NewKey(key string) Key {
 		return Key{Text: key}
 	}
 	return Key{key, []byte(key)}
+}
+
+// formatCells returns the key as a CSV cell, and in hexadecimal if that cell had to be escaped.
+func (k Key) formatCells() (cell, encoded string) {
+	if cell = EscapeCell(k.Text); cell != k.Text {
+		encoded = hex.EncodeToString([]byte(k.Text))
+	}
+	return cell, encoded
 }
 
 // EscapeJSON returns an equivalent JSON text without the control and formatting characters that JSON permits

@@ -124,6 +124,7 @@ func (c *Commands) createJob(spec *hopcopyv1.JobSpec) *job {
 			SubmitTime: timestamppb.New(c.cluster.chooseSubmitTime()), Bill: &hopcopyv1.Bill{},
 		},
 	})
+	recordDirectPrices(j)
 	j.record.ChunkBytes = int64(newSizer(j).ChooseChunkBytes())
 	j.record.HasSourceRevisions = true
 	j.record.DefersClaims = true

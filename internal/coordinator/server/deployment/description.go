@@ -26,7 +26,7 @@ func newDescriptionService(config CoordinatorConfig) (*descriptionService, error
 	return &descriptionService{settings: &wire.Deployment{
 		ProfileFiles: files, Scale: config.Scale, PacketOverhead: config.PacketOverhead,
 		LeaseSeconds:             (config.Lease + config.Rental.ShutdownTime).Seconds(),
-		UnrestrictedProfileFiles: unrestrictedFiles,
+		UnrestrictedProfileFiles: unrestrictedFiles, WorkStoreUrl: config.WorkStoreURL,
 	}}, cmp.Or(err, unrestrictedErr)
 }
 
