@@ -102,10 +102,7 @@ func (r *recorder) getOutcome(entryIndex, index int) (history.Outcome, bool) {
 		change, isChanged := r.retired[index].deletions[entry.Key]
 		return history.Outcome{Change: change}, isChanged
 	case !decision.Recording.Contains(decided.Action):
-		// Any other decision is that of an inspection, which has not found the content.
-		isOpen := decision.Publishing.Contains(decided.Action) || decided.Reason == decision.TransferFailure
-		return history.Outcome{Change: history.UnconfirmedCopy},
-			isOpen && r.tracker.attemptMasks[entryIndex].Load()&(1<<index) != 0
+		return history.Outcome{Change: history.UnconfirmedCopy}, r.tracker.attemptMasks[entryIndex].Load()&(1<<index) != 0
 	}
 	outcome := history.Outcome{Change: history.Copied, Version: decided.Version}
 	if flags := r.receipts.selectFlags(entryIndex, index); flags&receipt.FlagAdopted != 0 {

@@ -186,6 +186,9 @@ func (t *tracker) recordError(entryIndex int, mask uint32, err error) {
 	mask &= t.entries[entryIndex].GetNeedMask()
 	switch outcome.ClassifyError(err) {
 	case outcome.ObjectFailed:
+		if outcome.HasDestination(err) { // That store has refused the key. A conflict may be with an earlier attempt.
+			t.attemptMasks[entryIndex].And(^mask)
+		}
 		t.failEntry(entryIndex, mask, err)
 	case outcome.Conflict:
 		t.retryCause = err
@@ -214,8 +217,6 @@ func (t *tracker) failEntry(entryIndex int, mask uint32, err error) {
 	if mask != 0 && !outcome.HasDestination(err) {
 		t.sourceErrors[entryIndex] = err
 	}
-	// A destination that fails a pending entry has not published it.
-	t.attemptMasks[entryIndex].And(^(mask & t.entries[entryIndex].GetNeedMask()))
 	reason := decision.TransferFailure
 	if store.IsNameTaken(err) {
 		reason = decision.NameTaken
