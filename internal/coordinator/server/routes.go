@@ -42,8 +42,10 @@ func buildHandler(status monitor, tokens tokenService, routes []Route) http.Hand
 	}
 	path, handler = buildControlHandler(status.service)
 	mux.Handle(path, requireRole(pki.RoleGateway, handler))
-	_, handler = wireconnect.NewCredentialServiceHandler(status.service, connect.WithReadMaxBytes(maxRelayReportBytes))
+	// A delegated credential may hold a CA bundle.
+	_, handler = wireconnect.NewCredentialServiceHandler(status.service, connect.WithReadMaxBytes(maxRequestBytes))
 	mux.Handle(wireconnect.CredentialServiceDelegateCredentialProcedure, requireRole(pki.RoleClient, handler))
+	_, handler = wireconnect.NewCredentialServiceHandler(status.service, connect.WithReadMaxBytes(maxRelayReportBytes))
 	mux.Handle(wireconnect.CredentialServiceFetchCredentialProcedure, requireRole(pki.RoleGateway, handler))
 	path, handler = wireconnect.NewTokenServiceHandler(tokens, apiOptions)
 	mux.Handle(path, requireRole(pki.RoleClient, handler))

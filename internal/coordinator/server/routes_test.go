@@ -29,6 +29,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
 	"github.com/hopcopy/hopcopy/internal/provision/pool"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/bucket"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -248,4 +249,12 @@ func TestUnknownEnumValueIsRejectedByName(t *testing.T) {
 		"application/json", `{"spec": {"selection": {"existing": 9}}}`)
 	require.Equal(t, http.StatusBadRequest, statusCode)
 	require.Contains(t, content, "unknown value 9 of hopcopy.v1.Selection.existing")
+}
+
+func TestDelegatedCredentialMayHaveTheLargestCABundle(t *testing.T) {
+	body := fmt.Sprintf(`{"credential": {"encoded": %q}}`, strings.Repeat("AAAA", bucket.MaxCABundleBytes/2))
+	statusCode, content := startServer(t).sendRequest(operator, servicePrefix+"CredentialService/DelegateCredential",
+		"application/json", body)
+	require.Equal(t, http.StatusBadRequest, statusCode)
+	require.Contains(t, content, "expected a location of a job")
 }
