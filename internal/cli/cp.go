@@ -39,7 +39,7 @@ func newCopyCommand(options *globalOptions) *cobra.Command {
 			"'*.{bam,bai}'\n" +
 			"  hopcopy cp aws:us-east-1=/data/run42 gcp:europe-west1=/mnt/a --max-cost 20 --checksums MD5SUMS --publish-last " +
 			"CopyComplete.txt\n" +
-			"  hopcopy cp --delivery partners.toml",
+			"  hopcopy cp --delivery partners.toml --watch 1m",
 		ValidArgsFunction: options.completeLocation,
 	}
 	constraints := addConstraintFlags(command)
@@ -47,6 +47,7 @@ func newCopyCommand(options *globalOptions) *cobra.Command {
 	scheduling := addSchedulingFlags(command)
 	delivery := addDeliveryFlags(command)
 	deliveryFile := addDeliveryFileFlag(command)
+	watching := addWatchFlags(command)
 	detach := command.Flags().Bool("detach", false, "submit the job to a running cluster and return")
 	command.Flags().BoolP("yes", "y", false, "rent VMs without asking first")
 	dryRun := command.Flags().Bool("dry-run", false, "list, compare and quote without copying")
@@ -62,12 +63,12 @@ func newCopyCommand(options *globalOptions) *cobra.Command {
 		spec.DryRun = *dryRun
 		spec.AssumeCompression = *assumeCompression
 		spec.Selection = &selected.selection
-		if err := options.resolveLocations(
-			command.Context(),
-			spec,
-			deliveryFile.listLocations(arguments),
-			access,
-		); err != nil {
+		isWatching, err := watching.applyFlags(command, spec)
+		if err != nil {
+			return wrapExitCode(exitUsage, err)
+		}
+		locations := deliveryFile.listLocations(arguments)
+		if err := options.resolveLocations(command.Context(), spec, locations, access); err != nil {
 			return wrapExitCode(exitUsage, err)
 		}
 		deliveryFile.applyPartners(spec)
@@ -76,6 +77,9 @@ func newCopyCommand(options *globalOptions) *cobra.Command {
 		}
 		if err := options.validateLocalJob(command, spec, *detach); err != nil {
 			return wrapExitCode(exitUsage, err)
+		}
+		if isWatching {
+			return options.runWatch(command, spec, watching)
 		}
 		if err := options.checkStoresWithinCap(command, spec); err != nil {
 			return wrapExitCode(exitUsage, err)

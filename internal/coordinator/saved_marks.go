@@ -9,6 +9,7 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/coordinator/workstore"
+	"github.com/hopcopy/hopcopy/internal/job/delivered"
 	"github.com/hopcopy/hopcopy/internal/job/history"
 	"github.com/hopcopy/hopcopy/internal/job/identity"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
@@ -71,8 +72,16 @@ func WriteFinalMarks(ctx context.Context, workStoreURL string, jobs ...*hopcopyv
 // ListWorkDirectories returns the metadata directories and files that a cluster writes to in its work store.
 func ListWorkDirectories() []string {
 	return []string{
-		path.Dir(manifest.FormatJobDirectory("")), path.Dir(keylist.FormatDirectory(&hopcopyv1.ListReference{})),
-		markDirectory, probeDirectory, claimDirectory, identity.MountDirectory, history.Directory, workstore.IdentityName,
-		"witnesses", "mark-witnesses", // Only earlier releases write these.
+		path.Dir(manifest.FormatJobDirectory("")),
+		path.Dir(keylist.FormatDirectory(&hopcopyv1.ListReference{})),
+		markDirectory,
+		probeDirectory,
+		claimDirectory,
+		identity.MountDirectory,
+		history.Directory,
+		workstore.IdentityName,
+		delivered.Directory,
+		"witnesses",
+		"mark-witnesses", // Only earlier releases write these.
 	}
 }

@@ -371,10 +371,12 @@ type JobRecord struct {
 	Job   *v1.Job  `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
 	Phase JobPhase `protobuf:"varint,2,opt,name=phase,proto3,enum=hopcopy.v1.JobPhase" json:"phase,omitempty"`
 	// The state that the job enters after JOB_PHASE_RELEASE. An active state restarts the job.
-	Outcome    v1.JobState `protobuf:"varint,3,opt,name=outcome,proto3,enum=hopcopy.v1.JobState" json:"outcome,omitempty"`
-	StopCause  StopCause   `protobuf:"varint,140,opt,name=stop_cause,json=stopCause,proto3,enum=hopcopy.v1.StopCause" json:"stop_cause,omitempty"`
-	JobKey     []byte      `protobuf:"bytes,4,opt,name=job_key,json=jobKey,proto3" json:"job_key,omitempty"`
-	ChunkBytes int64       `protobuf:"varint,5,opt,name=chunk_bytes,json=chunkBytes,proto3" json:"chunk_bytes,omitempty"`
+	Outcome   v1.JobState `protobuf:"varint,3,opt,name=outcome,proto3,enum=hopcopy.v1.JobState" json:"outcome,omitempty"`
+	StopCause StopCause   `protobuf:"varint,140,opt,name=stop_cause,json=stopCause,proto3,enum=hopcopy.v1.StopCause" json:"stop_cause,omitempty"`
+	// With JobSpec.reserves_quote: the total spend for which the last admission has reserved the monthly budget.
+	ReservedCost int64  `protobuf:"varint,600,opt,name=reserved_cost,json=reservedCost,proto3" json:"reserved_cost,omitempty"`
+	JobKey       []byte `protobuf:"bytes,4,opt,name=job_key,json=jobKey,proto3" json:"job_key,omitempty"`
+	ChunkBytes   int64  `protobuf:"varint,5,opt,name=chunk_bytes,json=chunkBytes,proto3" json:"chunk_bytes,omitempty"`
 	// As in Assignment.
 	MinPartBytes       int64    `protobuf:"varint,60,opt,name=min_part_bytes,json=minPartBytes,proto3" json:"min_part_bytes,omitempty"`
 	HasSourceRevisions bool     `protobuf:"varint,61,opt,name=has_source_revisions,json=hasSourceRevisions,proto3" json:"has_source_revisions,omitempty"`
@@ -495,6 +497,13 @@ func (x *JobRecord) GetStopCause() StopCause {
 		return x.StopCause
 	}
 	return StopCause_STOP_CAUSE_UNSPECIFIED
+}
+
+func (x *JobRecord) GetReservedCost() int64 {
+	if x != nil {
+		return x.ReservedCost
+	}
+	return 0
 }
 
 func (x *JobRecord) GetJobKey() []byte {
@@ -2502,13 +2511,14 @@ const file_wire_state_proto_rawDesc = "" +
 	"\asegment\x18\x05 \x01(\v2\x19.hopcopy.v1.SegmentRecordH\x00R\asegment\x12&\n" +
 	"\x04mark\x18\x06 \x01(\v2\x10.hopcopy.v1.MarkH\x00R\x04mark\x125\n" +
 	"\acontrol\x18\a \x01(\v2\x19.hopcopy.v1.ControlRecordH\x00R\acontrolB\x06\n" +
-	"\x04kind\"\xe4\x0f\n" +
+	"\x04kind\"\x8a\x10\n" +
 	"\tJobRecord\x12!\n" +
 	"\x03job\x18\x01 \x01(\v2\x0f.hopcopy.v1.JobR\x03job\x12*\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x14.hopcopy.v1.JobPhaseR\x05phase\x12.\n" +
 	"\aoutcome\x18\x03 \x01(\x0e2\x14.hopcopy.v1.JobStateR\aoutcome\x125\n" +
 	"\n" +
-	"stop_cause\x18\x8c\x01 \x01(\x0e2\x15.hopcopy.v1.StopCauseR\tstopCause\x12\x17\n" +
+	"stop_cause\x18\x8c\x01 \x01(\x0e2\x15.hopcopy.v1.StopCauseR\tstopCause\x12$\n" +
+	"\rreserved_cost\x18\xd8\x04 \x01(\x03R\freservedCost\x12\x17\n" +
 	"\ajob_key\x18\x04 \x01(\fR\x06jobKey\x12\x1f\n" +
 	"\vchunk_bytes\x18\x05 \x01(\x03R\n" +
 	"chunkBytes\x12$\n" +

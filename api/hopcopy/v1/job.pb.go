@@ -557,6 +557,9 @@ type JobSpec struct {
 	RetryForSeconds *float64 `protobuf:"fixed64,12,opt,name=retry_for_seconds,json=retryForSeconds,proto3,oneof" json:"retry_for_seconds,omitempty"`
 	// Take the VMs that the job needs from jobs without a floor, a deadline or this flag.
 	HighPriority bool `protobuf:"varint,13,opt,name=high_priority,json=highPriority,proto3" json:"high_priority,omitempty"`
+	// Reserve only the admitted quote from the monthly budget, instead of the cap. Beyond that, the job spends what the
+	// other jobs' reservations leave.
+	ReservesQuote bool `protobuf:"varint,600,opt,name=reserves_quote,json=reservesQuote,proto3" json:"reserves_quote,omitempty"`
 	// List, compare and quote without writing to a destination.
 	DryRun bool `protobuf:"varint,11,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// Measure the link to the one destination instead of listing. Requires dry_run; locations have no URL.
@@ -716,6 +719,13 @@ func (x *JobSpec) GetRetryForSeconds() float64 {
 func (x *JobSpec) GetHighPriority() bool {
 	if x != nil {
 		return x.HighPriority
+	}
+	return false
+}
+
+func (x *JobSpec) GetReservesQuote() bool {
+	if x != nil {
+		return x.ReservesQuote
 	}
 	return false
 }
@@ -962,7 +972,7 @@ type Selection struct {
 	// Select only the keys in or below a directory in which the source has a key of publish_last.
 	CompleteOnly bool `protobuf:"varint,600,opt,name=complete_only,json=completeOnly,proto3" json:"complete_only,omitempty"`
 	// With complete_only: each of directories that is not complete fails by name. A job that delivers all other keys to a
-	// destination then adds its directories to the index of DeliveryService.
+	// destination then adds its directories to the index of GetWatchState.
 	RequiresSentinels bool `protobuf:"varint,601,opt,name=requires_sentinels,json=requiresSentinels,proto3" json:"requires_sentinels,omitempty"`
 	// If set, the job lists, owns and changes only the keys below these directories, so jobs with disjoint ones share
 	// their destinations. Each is relative to the source and ends in "/". They ascend, and none is inside another.
@@ -1551,6 +1561,8 @@ type Job struct {
 	Diagnosis *Diagnosis `protobuf:"bytes,130,opt,name=diagnosis,proto3" json:"diagnosis,omitempty"`
 	// What the user can do about a job that is paused, failed, refused or canceled.
 	NextStep string `protobuf:"bytes,131,opt,name=next_step,json=nextStep,proto3" json:"next_step,omitempty"`
+	// Why a job is paused, failed, refused or canceled: "request", "cap", "monthly_budget", or "other" or "" for the rest.
+	StopCause string `protobuf:"bytes,600,opt,name=stop_cause,json=stopCause,proto3" json:"stop_cause,omitempty"`
 	// spent_nanodollars by the UTC month in which it was settled, such as "2027-01".
 	MonthlySpentNanodollars map[string]int64 `protobuf:"bytes,132,rep,name=monthly_spent_nanodollars,json=monthlySpentNanodollars,proto3" json:"monthly_spent_nanodollars,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// By UTC month: money that was forfeited shortly before it, and that lost gateways may have spent in it.
@@ -1857,6 +1869,13 @@ func (x *Job) GetDiagnosis() *Diagnosis {
 func (x *Job) GetNextStep() string {
 	if x != nil {
 		return x.NextStep
+	}
+	return ""
+}
+
+func (x *Job) GetStopCause() string {
+	if x != nil {
+		return x.StopCause
 	}
 	return ""
 }
@@ -3699,6 +3718,123 @@ func (x *ListJobsResponse) GetNextPageToken() string {
 	return ""
 }
 
+type GetWatchStateRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only its locations and their rules apply.
+	Spec          *JobSpec `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetWatchStateRequest) Reset() {
+	*x = GetWatchStateRequest{}
+	mi := &file_hopcopy_v1_job_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetWatchStateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetWatchStateRequest) ProtoMessage() {}
+
+func (x *GetWatchStateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_hopcopy_v1_job_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetWatchStateRequest.ProtoReflect.Descriptor instead.
+func (*GetWatchStateRequest) Descriptor() ([]byte, []int) {
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *GetWatchStateRequest) GetSpec() *JobSpec {
+	if x != nil {
+		return x.Spec
+	}
+	return nil
+}
+
+type WatchState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By directory of the source: the destinations that have received it under their present rules.
+	DeliveredMasks map[string]uint32 `protobuf:"bytes,1,rep,name=delivered_masks,json=deliveredMasks,proto3" json:"delivered_masks,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The unfinished jobs from the source that have requires_sentinels, in submit order.
+	UnfinishedJobs []*Job `protobuf:"bytes,2,rep,name=unfinished_jobs,json=unfinishedJobs,proto3" json:"unfinished_jobs,omitempty"`
+	// Zero if the cluster has none.
+	MonthlyBudgetNanodollars int64 `protobuf:"varint,3,opt,name=monthly_budget_nanodollars,json=monthlyBudgetNanodollars,proto3" json:"monthly_budget_nanodollars,omitempty"`
+	// What the month's spend and the reservations leave of it.
+	AvailableNanodollars int64 `protobuf:"varint,4,opt,name=available_nanodollars,json=availableNanodollars,proto3" json:"available_nanodollars,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *WatchState) Reset() {
+	*x = WatchState{}
+	mi := &file_hopcopy_v1_job_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchState) ProtoMessage() {}
+
+func (x *WatchState) ProtoReflect() protoreflect.Message {
+	mi := &file_hopcopy_v1_job_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchState.ProtoReflect.Descriptor instead.
+func (*WatchState) Descriptor() ([]byte, []int) {
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *WatchState) GetDeliveredMasks() map[string]uint32 {
+	if x != nil {
+		return x.DeliveredMasks
+	}
+	return nil
+}
+
+func (x *WatchState) GetUnfinishedJobs() []*Job {
+	if x != nil {
+		return x.UnfinishedJobs
+	}
+	return nil
+}
+
+func (x *WatchState) GetMonthlyBudgetNanodollars() int64 {
+	if x != nil {
+		return x.MonthlyBudgetNanodollars
+	}
+	return 0
+}
+
+func (x *WatchState) GetAvailableNanodollars() int64 {
+	if x != nil {
+		return x.AvailableNanodollars
+	}
+	return 0
+}
+
 type GetClusterRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -3707,7 +3843,7 @@ type GetClusterRequest struct {
 
 func (x *GetClusterRequest) Reset() {
 	*x = GetClusterRequest{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[39]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3719,7 +3855,7 @@ func (x *GetClusterRequest) String() string {
 func (*GetClusterRequest) ProtoMessage() {}
 
 func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[39]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3732,7 +3868,7 @@ func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterRequest) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{39}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{41}
 }
 
 type Cluster struct {
@@ -3744,7 +3880,7 @@ type Cluster struct {
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[40]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3756,7 +3892,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[40]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3769,7 +3905,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{40}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Cluster) GetNodes() []*Node {
@@ -3797,7 +3933,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_hopcopy_v1_job_proto_msgTypes[41]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3809,7 +3945,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_hopcopy_v1_job_proto_msgTypes[41]
+	mi := &file_hopcopy_v1_job_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3822,7 +3958,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{41}
+	return file_hopcopy_v1_job_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Node) GetId() string {
@@ -3925,7 +4061,7 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x0fdeclared_region\x18\x01 \x01(\tR\x0edeclaredRegion\x12-\n" +
 	"\x13download_usd_per_gb\x18\x02 \x01(\x01R\x10downloadUsdPerGb\x12<\n" +
 	"\x1aread_surcharge_nanodollars\x18\x03 \x01(\x03R\x18readSurchargeNanodollars\x12>\n" +
-	"\x1bwrite_surcharge_nanodollars\x18\x04 \x01(\x03R\x19writeSurchargeNanodollars\"\xd8\b\n" +
+	"\x1bwrite_surcharge_nanodollars\x18\x04 \x01(\x03R\x19writeSurchargeNanodollars\"\x80\t\n" +
 	"\aJobSpec\x12,\n" +
 	"\x06source\x18\x01 \x01(\v2\x14.hopcopy.v1.LocationR\x06source\x128\n" +
 	"\fdestinations\x18\x02 \x03(\v2\x14.hopcopy.v1.LocationR\fdestinations\x125\n" +
@@ -3944,7 +4080,8 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x14maximize_compression\x18n \x01(\bR\x13maximizeCompression\x12-\n" +
 	"\x12assume_compression\x18o \x01(\bR\x11assumeCompression\x12/\n" +
 	"\x11retry_for_seconds\x18\f \x01(\x01H\x02R\x0fretryForSeconds\x88\x01\x01\x12#\n" +
-	"\rhigh_priority\x18\r \x01(\bR\fhighPriority\x12\x17\n" +
+	"\rhigh_priority\x18\r \x01(\bR\fhighPriority\x12&\n" +
+	"\x0ereserves_quote\x18\xd8\x04 \x01(\bR\rreservesQuote\x12\x17\n" +
 	"\adry_run\x18\v \x01(\bR\x06dryRun\x12+\n" +
 	"\x05probe\x18( \x01(\v2\x15.hopcopy.v1.LinkProbeR\x05probe\x12<\n" +
 	"\fverification\x18) \x01(\v2\x18.hopcopy.v1.VerificationR\fverification\x123\n" +
@@ -4008,7 +4145,7 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\aseconds\x18\x02 \x01(\x01R\aseconds\"H\n" +
 	"\x0fLinkMeasurement\x12\x1e\n" +
 	"\vgbps_per_vm\x18\x01 \x01(\x01R\tgbpsPerVm\x12\x15\n" +
-	"\x06rtt_ms\x18\x02 \x01(\x01R\x05rttMs\"\xe4\x12\n" +
+	"\x06rtt_ms\x18\x02 \x01(\x01R\x05rttMs\"\x84\x13\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
 	"\x04spec\x18\x02 \x01(\v2\x13.hopcopy.v1.JobSpecR\x04spec\x12*\n" +
@@ -4049,7 +4186,9 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x0econtent_sample\x18n \x01(\v2\x19.hopcopy.v1.ContentSampleR\rcontentSample\x12\x1a\n" +
 	"\bwarnings\x18U \x03(\tR\bwarnings\x124\n" +
 	"\tdiagnosis\x18\x82\x01 \x01(\v2\x15.hopcopy.v1.DiagnosisR\tdiagnosis\x12\x1c\n" +
-	"\tnext_step\x18\x83\x01 \x01(\tR\bnextStep\x12i\n" +
+	"\tnext_step\x18\x83\x01 \x01(\tR\bnextStep\x12\x1e\n" +
+	"\n" +
+	"stop_cause\x18\xd8\x04 \x01(\tR\tstopCause\x12i\n" +
 	"\x19monthly_spent_nanodollars\x18\x84\x01 \x03(\v2,.hopcopy.v1.Job.MonthlySpentNanodollarsEntryR\x17monthlySpentNanodollars\x12o\n" +
 	"\x1bmonthly_carried_nanodollars\x18\x86\x01 \x03(\v2..hopcopy.v1.Job.MonthlyCarriedNanodollarsEntryR\x19monthlyCarriedNanodollars\x12 \n" +
 	"\vis_archived\x18\x85\x01 \x01(\bR\n" +
@@ -4232,7 +4371,18 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x10ListJobsResponse\x12#\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x0f.hopcopy.v1.JobR\x04jobs\x12'\n" +
 	"\x06probes\x18\x02 \x03(\v2\x0f.hopcopy.v1.JobR\x06probes\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\x13\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"?\n" +
+	"\x14GetWatchStateRequest\x12'\n" +
+	"\x04spec\x18\x01 \x01(\v2\x13.hopcopy.v1.JobSpecR\x04spec\"\xd1\x02\n" +
+	"\n" +
+	"WatchState\x12S\n" +
+	"\x0fdelivered_masks\x18\x01 \x03(\v2*.hopcopy.v1.WatchState.DeliveredMasksEntryR\x0edeliveredMasks\x128\n" +
+	"\x0funfinished_jobs\x18\x02 \x03(\v2\x0f.hopcopy.v1.JobR\x0eunfinishedJobs\x12<\n" +
+	"\x1amonthly_budget_nanodollars\x18\x03 \x01(\x03R\x18monthlyBudgetNanodollars\x123\n" +
+	"\x15available_nanodollars\x18\x04 \x01(\x03R\x14availableNanodollars\x1aA\n" +
+	"\x13DeliveredMasksEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x13\n" +
 	"\x11GetClusterRequest\"1\n" +
 	"\aCluster\x12&\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x10.hopcopy.v1.NodeR\x05nodes\"\xe3\x01\n" +
@@ -4260,7 +4410,7 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x0eJOB_STATE_DONE\x10\x04\x12\x14\n" +
 	"\x10JOB_STATE_FAILED\x10\x05\x12\x15\n" +
 	"\x11JOB_STATE_REFUSED\x10\x06\x12\x16\n" +
-	"\x12JOB_STATE_CANCELED\x10\a2\xcf\x04\n" +
+	"\x12JOB_STATE_CANCELED\x10\a2\x9a\x05\n" +
 	"\n" +
 	"JobService\x12:\n" +
 	"\tSubmitJob\x12\x1c.hopcopy.v1.SubmitJobRequest\x1a\x0f.hopcopy.v1.Job\x12M\n" +
@@ -4270,7 +4420,8 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\bPauseJob\x12\x18.hopcopy.v1.JobReference\x1a\x0f.hopcopy.v1.Job\x12:\n" +
 	"\tResumeJob\x12\x1c.hopcopy.v1.ResumeJobRequest\x1a\x0f.hopcopy.v1.Job\x126\n" +
 	"\tCancelJob\x12\x18.hopcopy.v1.JobReference\x1a\x0f.hopcopy.v1.Job\x12L\n" +
-	"\x12RecordRequiredCost\x12%.hopcopy.v1.RecordRequiredCostRequest\x1a\x0f.hopcopy.v1.Job\x12@\n" +
+	"\x12RecordRequiredCost\x12%.hopcopy.v1.RecordRequiredCostRequest\x1a\x0f.hopcopy.v1.Job\x12I\n" +
+	"\rGetWatchState\x12 .hopcopy.v1.GetWatchStateRequest\x1a\x16.hopcopy.v1.WatchState\x12@\n" +
 	"\n" +
 	"GetCluster\x12\x1d.hopcopy.v1.GetClusterRequest\x1a\x13.hopcopy.v1.ClusterB5Z3github.com/hopcopy/hopcopy/api/hopcopy/v1;hopcopyv1b\x06proto3"
 
@@ -4287,7 +4438,7 @@ func file_hopcopy_v1_job_proto_rawDescGZIP() []byte {
 }
 
 var file_hopcopy_v1_job_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_hopcopy_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_hopcopy_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_hopcopy_v1_job_proto_goTypes = []any{
 	(ExistingPolicy)(0),               // 0: hopcopy.v1.ExistingPolicy
 	(JobState)(0),                     // 1: hopcopy.v1.JobState
@@ -4330,17 +4481,20 @@ var file_hopcopy_v1_job_proto_goTypes = []any{
 	(*RecordRequiredCostRequest)(nil), // 38: hopcopy.v1.RecordRequiredCostRequest
 	(*ListJobsRequest)(nil),           // 39: hopcopy.v1.ListJobsRequest
 	(*ListJobsResponse)(nil),          // 40: hopcopy.v1.ListJobsResponse
-	(*GetClusterRequest)(nil),         // 41: hopcopy.v1.GetClusterRequest
-	(*Cluster)(nil),                   // 42: hopcopy.v1.Cluster
-	(*Node)(nil),                      // 43: hopcopy.v1.Node
-	nil,                               // 44: hopcopy.v1.JobSpec.LabelsEntry
-	nil,                               // 45: hopcopy.v1.Job.MonthlySpentNanodollarsEntry
-	nil,                               // 46: hopcopy.v1.Job.MonthlyCarriedNanodollarsEntry
-	nil,                               // 47: hopcopy.v1.ObjectCounts.KeptEntry
-	nil,                               // 48: hopcopy.v1.Plan.VmsEntry
-	nil,                               // 49: hopcopy.v1.Plan.VmTypesEntry
-	nil,                               // 50: hopcopy.v1.ListJobsRequest.LabelsEntry
-	(*timestamppb.Timestamp)(nil),     // 51: google.protobuf.Timestamp
+	(*GetWatchStateRequest)(nil),      // 41: hopcopy.v1.GetWatchStateRequest
+	(*WatchState)(nil),                // 42: hopcopy.v1.WatchState
+	(*GetClusterRequest)(nil),         // 43: hopcopy.v1.GetClusterRequest
+	(*Cluster)(nil),                   // 44: hopcopy.v1.Cluster
+	(*Node)(nil),                      // 45: hopcopy.v1.Node
+	nil,                               // 46: hopcopy.v1.JobSpec.LabelsEntry
+	nil,                               // 47: hopcopy.v1.Job.MonthlySpentNanodollarsEntry
+	nil,                               // 48: hopcopy.v1.Job.MonthlyCarriedNanodollarsEntry
+	nil,                               // 49: hopcopy.v1.ObjectCounts.KeptEntry
+	nil,                               // 50: hopcopy.v1.Plan.VmsEntry
+	nil,                               // 51: hopcopy.v1.Plan.VmTypesEntry
+	nil,                               // 52: hopcopy.v1.ListJobsRequest.LabelsEntry
+	nil,                               // 53: hopcopy.v1.WatchState.DeliveredMasksEntry
+	(*timestamppb.Timestamp)(nil),     // 54: google.protobuf.Timestamp
 }
 var file_hopcopy_v1_job_proto_depIdxs = []int32{
 	3,  // 0: hopcopy.v1.Location.options:type_name -> hopcopy.v1.BucketOptions
@@ -4352,7 +4506,7 @@ var file_hopcopy_v1_job_proto_depIdxs = []int32{
 	16, // 6: hopcopy.v1.JobSpec.probe:type_name -> hopcopy.v1.LinkProbe
 	7,  // 7: hopcopy.v1.JobSpec.verification:type_name -> hopcopy.v1.Verification
 	10, // 8: hopcopy.v1.JobSpec.selection:type_name -> hopcopy.v1.Selection
-	44, // 9: hopcopy.v1.JobSpec.labels:type_name -> hopcopy.v1.JobSpec.LabelsEntry
+	46, // 9: hopcopy.v1.JobSpec.labels:type_name -> hopcopy.v1.JobSpec.LabelsEntry
 	12, // 10: hopcopy.v1.Selection.rules:type_name -> hopcopy.v1.FilterRule
 	13, // 11: hopcopy.v1.Selection.file_list:type_name -> hopcopy.v1.ListReference
 	13, // 12: hopcopy.v1.Selection.checksum_list:type_name -> hopcopy.v1.ListReference
@@ -4360,8 +4514,8 @@ var file_hopcopy_v1_job_proto_depIdxs = []int32{
 	13, // 14: hopcopy.v1.ListPiece.list:type_name -> hopcopy.v1.ListReference
 	6,  // 15: hopcopy.v1.Job.spec:type_name -> hopcopy.v1.JobSpec
 	1,  // 16: hopcopy.v1.Job.state:type_name -> hopcopy.v1.JobState
-	51, // 17: hopcopy.v1.Job.submit_time:type_name -> google.protobuf.Timestamp
-	51, // 18: hopcopy.v1.Job.wait_end_time:type_name -> google.protobuf.Timestamp
+	54, // 17: hopcopy.v1.Job.submit_time:type_name -> google.protobuf.Timestamp
+	54, // 18: hopcopy.v1.Job.wait_end_time:type_name -> google.protobuf.Timestamp
 	8,  // 19: hopcopy.v1.Job.uncounted_segments:type_name -> hopcopy.v1.SegmentRange
 	27, // 20: hopcopy.v1.Job.plan:type_name -> hopcopy.v1.Plan
 	27, // 21: hopcopy.v1.Job.admitted_plan:type_name -> hopcopy.v1.Plan
@@ -4374,51 +4528,56 @@ var file_hopcopy_v1_job_proto_depIdxs = []int32{
 	11, // 28: hopcopy.v1.Job.selection_report:type_name -> hopcopy.v1.SelectionReport
 	20, // 29: hopcopy.v1.Job.content_sample:type_name -> hopcopy.v1.ContentSample
 	19, // 30: hopcopy.v1.Job.diagnosis:type_name -> hopcopy.v1.Diagnosis
-	45, // 31: hopcopy.v1.Job.monthly_spent_nanodollars:type_name -> hopcopy.v1.Job.MonthlySpentNanodollarsEntry
-	46, // 32: hopcopy.v1.Job.monthly_carried_nanodollars:type_name -> hopcopy.v1.Job.MonthlyCarriedNanodollarsEntry
+	47, // 31: hopcopy.v1.Job.monthly_spent_nanodollars:type_name -> hopcopy.v1.Job.MonthlySpentNanodollarsEntry
+	48, // 32: hopcopy.v1.Job.monthly_carried_nanodollars:type_name -> hopcopy.v1.Job.MonthlyCarriedNanodollarsEntry
 	21, // 33: hopcopy.v1.ContentSample.classes:type_name -> hopcopy.v1.ContentClass
 	25, // 34: hopcopy.v1.DestinationProgress.omissions:type_name -> hopcopy.v1.Omissions
 	23, // 35: hopcopy.v1.DestinationProgress.written:type_name -> hopcopy.v1.WrittenObjects
 	24, // 36: hopcopy.v1.DestinationProgress.counts:type_name -> hopcopy.v1.ObjectCounts
-	47, // 37: hopcopy.v1.ObjectCounts.kept:type_name -> hopcopy.v1.ObjectCounts.KeptEntry
-	48, // 38: hopcopy.v1.Plan.vms:type_name -> hopcopy.v1.Plan.VmsEntry
+	49, // 37: hopcopy.v1.ObjectCounts.kept:type_name -> hopcopy.v1.ObjectCounts.KeptEntry
+	50, // 38: hopcopy.v1.Plan.vms:type_name -> hopcopy.v1.Plan.VmsEntry
 	28, // 39: hopcopy.v1.Plan.routes:type_name -> hopcopy.v1.Route
-	49, // 40: hopcopy.v1.Plan.vm_types:type_name -> hopcopy.v1.Plan.VmTypesEntry
+	51, // 40: hopcopy.v1.Plan.vm_types:type_name -> hopcopy.v1.Plan.VmTypesEntry
 	29, // 41: hopcopy.v1.Route.links:type_name -> hopcopy.v1.Link
 	31, // 42: hopcopy.v1.Bill.links:type_name -> hopcopy.v1.LinkCharge
 	32, // 43: hopcopy.v1.Bill.vms:type_name -> hopcopy.v1.VMCharge
 	29, // 44: hopcopy.v1.LinkCharge.link:type_name -> hopcopy.v1.Link
-	51, // 45: hopcopy.v1.Event.time:type_name -> google.protobuf.Timestamp
+	54, // 45: hopcopy.v1.Event.time:type_name -> google.protobuf.Timestamp
 	6,  // 46: hopcopy.v1.SubmitJobRequest.spec:type_name -> hopcopy.v1.JobSpec
 	1,  // 47: hopcopy.v1.ListJobsRequest.states:type_name -> hopcopy.v1.JobState
-	51, // 48: hopcopy.v1.ListJobsRequest.since:type_name -> google.protobuf.Timestamp
-	50, // 49: hopcopy.v1.ListJobsRequest.labels:type_name -> hopcopy.v1.ListJobsRequest.LabelsEntry
+	54, // 48: hopcopy.v1.ListJobsRequest.since:type_name -> google.protobuf.Timestamp
+	52, // 49: hopcopy.v1.ListJobsRequest.labels:type_name -> hopcopy.v1.ListJobsRequest.LabelsEntry
 	18, // 50: hopcopy.v1.ListJobsResponse.jobs:type_name -> hopcopy.v1.Job
 	18, // 51: hopcopy.v1.ListJobsResponse.probes:type_name -> hopcopy.v1.Job
-	43, // 52: hopcopy.v1.Cluster.nodes:type_name -> hopcopy.v1.Node
-	34, // 53: hopcopy.v1.JobService.SubmitJob:input_type -> hopcopy.v1.SubmitJobRequest
-	14, // 54: hopcopy.v1.JobService.UploadListPiece:input_type -> hopcopy.v1.ListPiece
-	36, // 55: hopcopy.v1.JobService.GetJob:input_type -> hopcopy.v1.GetJobRequest
-	39, // 56: hopcopy.v1.JobService.ListJobs:input_type -> hopcopy.v1.ListJobsRequest
-	35, // 57: hopcopy.v1.JobService.PauseJob:input_type -> hopcopy.v1.JobReference
-	37, // 58: hopcopy.v1.JobService.ResumeJob:input_type -> hopcopy.v1.ResumeJobRequest
-	35, // 59: hopcopy.v1.JobService.CancelJob:input_type -> hopcopy.v1.JobReference
-	38, // 60: hopcopy.v1.JobService.RecordRequiredCost:input_type -> hopcopy.v1.RecordRequiredCostRequest
-	41, // 61: hopcopy.v1.JobService.GetCluster:input_type -> hopcopy.v1.GetClusterRequest
-	18, // 62: hopcopy.v1.JobService.SubmitJob:output_type -> hopcopy.v1.Job
-	15, // 63: hopcopy.v1.JobService.UploadListPiece:output_type -> hopcopy.v1.UploadListPieceResponse
-	18, // 64: hopcopy.v1.JobService.GetJob:output_type -> hopcopy.v1.Job
-	40, // 65: hopcopy.v1.JobService.ListJobs:output_type -> hopcopy.v1.ListJobsResponse
-	18, // 66: hopcopy.v1.JobService.PauseJob:output_type -> hopcopy.v1.Job
-	18, // 67: hopcopy.v1.JobService.ResumeJob:output_type -> hopcopy.v1.Job
-	18, // 68: hopcopy.v1.JobService.CancelJob:output_type -> hopcopy.v1.Job
-	18, // 69: hopcopy.v1.JobService.RecordRequiredCost:output_type -> hopcopy.v1.Job
-	42, // 70: hopcopy.v1.JobService.GetCluster:output_type -> hopcopy.v1.Cluster
-	62, // [62:71] is the sub-list for method output_type
-	53, // [53:62] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	6,  // 52: hopcopy.v1.GetWatchStateRequest.spec:type_name -> hopcopy.v1.JobSpec
+	53, // 53: hopcopy.v1.WatchState.delivered_masks:type_name -> hopcopy.v1.WatchState.DeliveredMasksEntry
+	18, // 54: hopcopy.v1.WatchState.unfinished_jobs:type_name -> hopcopy.v1.Job
+	45, // 55: hopcopy.v1.Cluster.nodes:type_name -> hopcopy.v1.Node
+	34, // 56: hopcopy.v1.JobService.SubmitJob:input_type -> hopcopy.v1.SubmitJobRequest
+	14, // 57: hopcopy.v1.JobService.UploadListPiece:input_type -> hopcopy.v1.ListPiece
+	36, // 58: hopcopy.v1.JobService.GetJob:input_type -> hopcopy.v1.GetJobRequest
+	39, // 59: hopcopy.v1.JobService.ListJobs:input_type -> hopcopy.v1.ListJobsRequest
+	35, // 60: hopcopy.v1.JobService.PauseJob:input_type -> hopcopy.v1.JobReference
+	37, // 61: hopcopy.v1.JobService.ResumeJob:input_type -> hopcopy.v1.ResumeJobRequest
+	35, // 62: hopcopy.v1.JobService.CancelJob:input_type -> hopcopy.v1.JobReference
+	38, // 63: hopcopy.v1.JobService.RecordRequiredCost:input_type -> hopcopy.v1.RecordRequiredCostRequest
+	41, // 64: hopcopy.v1.JobService.GetWatchState:input_type -> hopcopy.v1.GetWatchStateRequest
+	43, // 65: hopcopy.v1.JobService.GetCluster:input_type -> hopcopy.v1.GetClusterRequest
+	18, // 66: hopcopy.v1.JobService.SubmitJob:output_type -> hopcopy.v1.Job
+	15, // 67: hopcopy.v1.JobService.UploadListPiece:output_type -> hopcopy.v1.UploadListPieceResponse
+	18, // 68: hopcopy.v1.JobService.GetJob:output_type -> hopcopy.v1.Job
+	40, // 69: hopcopy.v1.JobService.ListJobs:output_type -> hopcopy.v1.ListJobsResponse
+	18, // 70: hopcopy.v1.JobService.PauseJob:output_type -> hopcopy.v1.Job
+	18, // 71: hopcopy.v1.JobService.ResumeJob:output_type -> hopcopy.v1.Job
+	18, // 72: hopcopy.v1.JobService.CancelJob:output_type -> hopcopy.v1.Job
+	18, // 73: hopcopy.v1.JobService.RecordRequiredCost:output_type -> hopcopy.v1.Job
+	42, // 74: hopcopy.v1.JobService.GetWatchState:output_type -> hopcopy.v1.WatchState
+	44, // 75: hopcopy.v1.JobService.GetCluster:output_type -> hopcopy.v1.Cluster
+	66, // [66:76] is the sub-list for method output_type
+	56, // [56:66] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_hopcopy_v1_job_proto_init() }
@@ -4436,7 +4595,7 @@ func file_hopcopy_v1_job_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hopcopy_v1_job_proto_rawDesc), len(file_hopcopy_v1_job_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   49,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -170,6 +170,7 @@ func admitJob(j *job, admitted *quote.Quote, safeCap units.Money) {
 		j.cap.SetDerivedAmount(impliedCap)
 	}
 	j.AddEvent("planned", "%s", describePlan(j))
+	j.cap.ReserveQuote(max(j.ledger.Settled()+admitted.Cost.Total()+admitted.Reserve, safeCap), j.AddEvent)
 	if admitted.IsCapTight && !record.IsAdmitted {
 		j.AddEvent("cap_tight", "the cap is within %.0f%% of the cheapest plan, so slower links can pause the job",
 			100*quote.DriftFraction)

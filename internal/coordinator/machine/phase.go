@@ -201,7 +201,7 @@ func (j *job) activate() {
 func (j *job) end(outcome hopcopyv1.JobState, cause wire.StopCause, reason string) {
 	j.record.OutageBudget = max(j.record.OutageBudget, int64(computeOutageBudget(j)))
 	j.record.Outcome = outcome
-	j.record.StopCause = cause
+	j.record.StopCause = j.cap.AttributeStop(cause)
 	j.record.Job.Reason = sanitizeText(reason)
 	j.setPhase(phaseDrain)
 }

@@ -171,7 +171,7 @@ func applyWorkStoreLoss(j *job) {
 	j.progress.WorkStoreLossUnixNanos = lossUnixNanos
 	j.checkpoint.RequireMark()
 	// A resume since the backup may have undone the monthly budget's lowering.
-	maxCost := max(j.cap.GetAmount(), units.Money(j.record.UnloweredMaxCost))
+	maxCost := j.cap.GetCeiling()
 	if j.cap.IsSet() && maxCost > j.ledger.Committed() {
 		j.ledger.WithholdUpTo(maxCost)
 		j.AddEvent("recovered", "the work store was lost or restored, so the job may have spent its cap of %v", maxCost)

@@ -17,7 +17,7 @@ import (
 
 func TestConcurrentJobsStayWithinEachMonthsBudgetUnderFaults(t *testing.T) {
 	const size = 10 * units.GB
-	for seed := range uint64(6) {
+	for seed := range uint64(9) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := newSimulator(t, seed, buildProfile(nil))
@@ -29,7 +29,7 @@ func TestConcurrentJobsStayWithinEachMonthsBudgetUnderFaults(t *testing.T) {
 			backup := maps.Clone(s.Records)
 			for index := range 4800 {
 				if index%80 == 0 && s.Machine != nil {
-					applyBudgetEvent(s, size, &backup)
+					applyBudgetEvent(s, size, &backup, seed >= 6)
 				}
 				s.Step()
 				var total int64
@@ -46,13 +46,15 @@ func TestConcurrentJobsStayWithinEachMonthsBudgetUnderFaults(t *testing.T) {
 	}
 }
 
-func applyBudgetEvent(s *simulator, size units.Bytes, backup *map[string][]byte) {
+func applyBudgetEvent(s *simulator, size units.Bytes, backup *map[string][]byte, reservesQuotes bool) {
 	switch choice := s.Random.IntN(16); {
 	case choice < 7:
 		_, spec := s.addDataset(size, 50, computeCap(size, 1.1+s.Random.Float64()))
 		if choice == 0 {
 			spec.MaxCostNanodollars = nil
 			spec.MinGbps = 1
+		} else if reservesQuotes && choice > 1 {
+			spec.ReservesQuote, spec.MaxCostNanodollars = true, new(int64(2*s.MonthlyBudget))
 		}
 		s.submitJob(spec)
 	case choice < 10 && len(s.Provider.Running) > 0:

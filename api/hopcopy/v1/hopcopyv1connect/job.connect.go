@@ -53,6 +53,9 @@ const (
 	// JobServiceRecordRequiredCostProcedure is the fully-qualified name of the JobService's
 	// RecordRequiredCost RPC.
 	JobServiceRecordRequiredCostProcedure = "/hopcopy.v1.JobService/RecordRequiredCost"
+	// JobServiceGetWatchStateProcedure is the fully-qualified name of the JobService's GetWatchState
+	// RPC.
+	JobServiceGetWatchStateProcedure = "/hopcopy.v1.JobService/GetWatchState"
 	// JobServiceGetClusterProcedure is the fully-qualified name of the JobService's GetCluster RPC.
 	JobServiceGetClusterProcedure = "/hopcopy.v1.JobService/GetCluster"
 )
@@ -70,6 +73,8 @@ type JobServiceClient interface {
 	CancelJob(context.Context, *connect.Request[v1.JobReference]) (*connect.Response[v1.Job], error)
 	// RecordRequiredCost completes the partial required cost of a refused job. It changes no other job.
 	RecordRequiredCost(context.Context, *connect.Request[v1.RecordRequiredCostRequest]) (*connect.Response[v1.Job], error)
+	// GetWatchState adds what the jobs have delivered to an index in the work store, and returns that.
+	GetWatchState(context.Context, *connect.Request[v1.GetWatchStateRequest]) (*connect.Response[v1.WatchState], error)
 	GetCluster(context.Context, *connect.Request[v1.GetClusterRequest]) (*connect.Response[v1.Cluster], error)
 }
 
@@ -132,6 +137,12 @@ func NewJobServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			connect.WithSchema(jobServiceMethods.ByName("RecordRequiredCost")),
 			connect.WithClientOptions(opts...),
 		),
+		getWatchState: connect.NewClient[v1.GetWatchStateRequest, v1.WatchState](
+			httpClient,
+			baseURL+JobServiceGetWatchStateProcedure,
+			connect.WithSchema(jobServiceMethods.ByName("GetWatchState")),
+			connect.WithClientOptions(opts...),
+		),
 		getCluster: connect.NewClient[v1.GetClusterRequest, v1.Cluster](
 			httpClient,
 			baseURL+JobServiceGetClusterProcedure,
@@ -151,6 +162,7 @@ type jobServiceClient struct {
 	resumeJob          *connect.Client[v1.ResumeJobRequest, v1.Job]
 	cancelJob          *connect.Client[v1.JobReference, v1.Job]
 	recordRequiredCost *connect.Client[v1.RecordRequiredCostRequest, v1.Job]
+	getWatchState      *connect.Client[v1.GetWatchStateRequest, v1.WatchState]
 	getCluster         *connect.Client[v1.GetClusterRequest, v1.Cluster]
 }
 
@@ -194,6 +206,11 @@ func (c *jobServiceClient) RecordRequiredCost(ctx context.Context, req *connect.
 	return c.recordRequiredCost.CallUnary(ctx, req)
 }
 
+// GetWatchState calls hopcopy.v1.JobService.GetWatchState.
+func (c *jobServiceClient) GetWatchState(ctx context.Context, req *connect.Request[v1.GetWatchStateRequest]) (*connect.Response[v1.WatchState], error) {
+	return c.getWatchState.CallUnary(ctx, req)
+}
+
 // GetCluster calls hopcopy.v1.JobService.GetCluster.
 func (c *jobServiceClient) GetCluster(ctx context.Context, req *connect.Request[v1.GetClusterRequest]) (*connect.Response[v1.Cluster], error) {
 	return c.getCluster.CallUnary(ctx, req)
@@ -212,6 +229,8 @@ type JobServiceHandler interface {
 	CancelJob(context.Context, *connect.Request[v1.JobReference]) (*connect.Response[v1.Job], error)
 	// RecordRequiredCost completes the partial required cost of a refused job. It changes no other job.
 	RecordRequiredCost(context.Context, *connect.Request[v1.RecordRequiredCostRequest]) (*connect.Response[v1.Job], error)
+	// GetWatchState adds what the jobs have delivered to an index in the work store, and returns that.
+	GetWatchState(context.Context, *connect.Request[v1.GetWatchStateRequest]) (*connect.Response[v1.WatchState], error)
 	GetCluster(context.Context, *connect.Request[v1.GetClusterRequest]) (*connect.Response[v1.Cluster], error)
 }
 
@@ -270,6 +289,12 @@ func NewJobServiceHandler(svc JobServiceHandler, opts ...connect.HandlerOption) 
 		connect.WithSchema(jobServiceMethods.ByName("RecordRequiredCost")),
 		connect.WithHandlerOptions(opts...),
 	)
+	jobServiceGetWatchStateHandler := connect.NewUnaryHandler(
+		JobServiceGetWatchStateProcedure,
+		svc.GetWatchState,
+		connect.WithSchema(jobServiceMethods.ByName("GetWatchState")),
+		connect.WithHandlerOptions(opts...),
+	)
 	jobServiceGetClusterHandler := connect.NewUnaryHandler(
 		JobServiceGetClusterProcedure,
 		svc.GetCluster,
@@ -294,6 +319,8 @@ func NewJobServiceHandler(svc JobServiceHandler, opts ...connect.HandlerOption) 
 			jobServiceCancelJobHandler.ServeHTTP(w, r)
 		case JobServiceRecordRequiredCostProcedure:
 			jobServiceRecordRequiredCostHandler.ServeHTTP(w, r)
+		case JobServiceGetWatchStateProcedure:
+			jobServiceGetWatchStateHandler.ServeHTTP(w, r)
 		case JobServiceGetClusterProcedure:
 			jobServiceGetClusterHandler.ServeHTTP(w, r)
 		default:
@@ -335,6 +362,10 @@ func (UnimplementedJobServiceHandler) CancelJob(context.Context, *connect.Reques
 
 func (UnimplementedJobServiceHandler) RecordRequiredCost(context.Context, *connect.Request[v1.RecordRequiredCostRequest]) (*connect.Response[v1.Job], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("hopcopy.v1.JobService.RecordRequiredCost is not implemented"))
+}
+
+func (UnimplementedJobServiceHandler) GetWatchState(context.Context, *connect.Request[v1.GetWatchStateRequest]) (*connect.Response[v1.WatchState], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("hopcopy.v1.JobService.GetWatchState is not implemented"))
 }
 
 func (UnimplementedJobServiceHandler) GetCluster(context.Context, *connect.Request[v1.GetClusterRequest]) (*connect.Response[v1.Cluster], error) {

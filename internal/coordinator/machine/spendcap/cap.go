@@ -49,8 +49,36 @@ func (c *Cap) IsSet() bool {
 	return c.record.Job.Spec.MaxCostNanodollars != nil || c.getStoredAmount() > 0
 }
 
-// isReserved is false for a job that only lists. Such a job draws on what the reservations leave.
-func (c *Cap) isReserved() bool { return c.IsSet() && !c.record.Job.Spec.DryRun }
+// isReserved is false for a job that only lists, or reserves only its quote. Such a job draws on what the other jobs'
+// reservations leave.
+func (c *Cap) isReserved() bool {
+	return c.IsSet() && !c.record.Job.Spec.DryRun && !c.record.Job.Spec.ReservesQuote
+}
+
+// ReserveQuote keeps the monthly budget for a total spend of amount, as far as GetAmount allows. It has no effect on a
+// job that reserves its cap.
+func (c *Cap) ReserveQuote(amount units.Money, addEvent func(kind, format string, arguments ...any)) {
+	if c.record.Job.Spec.ReservesQuote && c.budget.Amount > 0 {
+		c.record.ReservedCost = int64(min(amount, c.GetAmount()))
+		addEvent("reserved", "%v of the monthly budget is reserved", units.Money(c.record.ReservedCost))
+	}
+}
+
+// GetCeiling returns the most that the job may have committed since its record was stored, without a higher cap.
+func (c *Cap) GetCeiling() units.Money {
+	if c.record.Job.Spec.ReservesQuote && c.IsSet() {
+		return c.getStoredAmount()
+	}
+	return max(c.GetAmount(), units.Money(c.record.UnloweredMaxCost))
+}
+
+// AttributeStop returns the cause of a stop, which is the monthly budget if that has kept the job below its cap.
+func (c *Cap) AttributeStop(cause wire.StopCause) wire.StopCause {
+	if cause == wire.StopCause_STOP_CAUSE_CAP && c.record.Job.Spec.ReservesQuote && c.GetAmount() < c.getStoredAmount() {
+		return wire.StopCause_STOP_CAUSE_MONTHLY_BUDGET
+	}
+	return cause
+}
 
 // GetAmount returns the most that the job may commit now.
 func (c *Cap) GetAmount() units.Money {
@@ -184,25 +212,36 @@ func (c *Cap) computeCommitment(month string) units.Money {
 	amount := max(c.ledger.Committed(), c.checkpoint.ComputeFinalCost())
 	if c.isReserved() && c.record.Phase != wire.JobPhase_JOB_PHASE_IDLE {
 		amount = max(c.ledger.Committed(), c.getStoredAmount())
+	} else if c.record.Job.Spec.ReservesQuote && c.record.Phase != wire.JobPhase_JOB_PHASE_IDLE {
+		amount = max(amount, c.checkpoint.Amount, min(units.Money(c.record.ReservedCost), c.getStoredAmount()))
 	}
 	return amount - c.sumSpendOutside(month)
 }
 
 // ComputeBudgetLimit returns the highest cap that the monthly budget allows the job.
 func (c *Cap) ComputeBudgetLimit() units.Money {
-	available := c.budget.Amount
-	if available == 0 || c.record.Job.State.IsTerminal() {
+	if c.budget.Amount == 0 || c.record.Job.State.IsTerminal() {
 		return units.MaxMoney
 	}
 	month := hopcopyv1.FormatMonth(c.budget.Clock.Now())
-	available -= c.budget.ExternalSpend[month]
-	for other := range c.budget.Caps {
-		available -= units.Money(other.record.Job.MonthlyCarriedNanodollars[month])
-		if other != c {
-			available -= other.computeCommitment(month)
+	return max(c.budget.computeRemainder(month, c)+c.sumSpendOutside(month), c.ledger.Committed())
+}
+
+// ComputeAvailable returns what the jobs leave of the present month's budget.
+func (b *MonthlyBudget) ComputeAvailable() units.Money {
+	return max(b.computeRemainder(hopcopyv1.FormatMonth(b.Clock.Now()), nil), 0)
+}
+
+// computeRemainder returns what the jobs leave of the budget of month, without the commitment of excluded.
+func (b *MonthlyBudget) computeRemainder(month string, excluded *Cap) units.Money {
+	remainder := b.Amount - b.ExternalSpend[month]
+	for other := range b.Caps {
+		remainder -= units.Money(other.record.Job.MonthlyCarriedNanodollars[month])
+		if other != excluded {
+			remainder -= other.computeCommitment(month)
 		}
 	}
-	return max(available+c.sumSpendOutside(month), c.ledger.Committed())
+	return remainder
 }
 
 // DescribeBudgetLimit states ComputeBudgetLimit for a refusal.
@@ -210,10 +249,13 @@ func (c *Cap) DescribeBudgetLimit() string {
 	return fmt.Sprintf("the monthly budget of %v allows a cap of %v", c.budget.Amount, c.ComputeBudgetLimit())
 }
 
-// ReserveBudget lowers the cap of a job that is about to spend to what the monthly budget leaves.
-// It calls addEvent if it does.
+// ReserveBudget lowers the cap, or the reserved quote, of a job that is about to spend to what the monthly budget
+// leaves. It calls addEvent if it lowers the cap.
 func (c *Cap) ReserveBudget(addEvent func(kind, format string, arguments ...any)) {
-	if limit := c.ComputeBudgetLimit(); c.IsSet() && c.getStoredAmount() > limit {
+	limit := c.ComputeBudgetLimit()
+	if c.record.Job.Spec.ReservesQuote {
+		c.record.ReservedCost = min(c.record.ReservedCost, int64(limit))
+	} else if c.IsSet() && c.getStoredAmount() > limit {
 		addEvent("cap_lowered", "the monthly budget lowers the cap from %v to %v", c.getStoredAmount(), limit)
 		c.record.UnloweredMaxCost = max(c.record.UnloweredMaxCost, int64(c.getStoredAmount()))
 		c.record.Job.MaxCostNanodollars = int64(limit)

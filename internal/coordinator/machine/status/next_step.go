@@ -2,6 +2,7 @@ package status
 
 import (
 	"fmt"
+	"strings"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
@@ -26,6 +27,15 @@ func ResolveStopCause(record *wire.JobRecord, cause wire.StopCause) wire.StopCau
 		return causeMonthlyBudget
 	}
 	return cause
+}
+
+// formatStopCause returns Job.stop_cause.
+func formatStopCause(record *wire.JobRecord) string {
+	cause := ResolveStopCause(record, record.StopCause)
+	if cause == wire.StopCause_STOP_CAUSE_UNSPECIFIED || record.Job.State == stateDone {
+		return ""
+	}
+	return strings.ToLower(strings.TrimPrefix(cause.String(), "STOP_CAUSE_"))
 }
 
 // getUnloweredCap falls back to the spec, because the records of earlier releases have no other copy.

@@ -82,6 +82,7 @@ func (j *Job) BuildView() *hopcopyv1.Job {
 		view.Reason = FloorMissedReason
 	}
 	view.Reason = addBudgetCause(j.Record, view.Reason, cause)
+	view.StopCause = formatStopCause(j.Record)
 	view.NextStep = j.describeNextStep(view)
 	j.completeBill(view.Bill)
 	return view

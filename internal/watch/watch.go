@@ -1,0 +1,298 @@
+// Package watch delivers each directory of a source once its sentinel appears. It stores nothing: the cluster knows
+// what is delivered and what is in flight. See journal/watch.md.
+package watch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/plan/profile"
+	"github.com/hopcopy/hopcopy/internal/store"
+)
+
+const (
+	// maxBacklogJobCount bounds the running jobs of retries and of a backlog. New directories wait for none of them.
+	maxBacklogJobCount = 8
+	// blockedPollCount is the number of polls between two checks of a batch that waits for money or for an operator.
+	blockedPollCount = 10
+)
+
+// ErrNoBudget means that nothing would bound the spend of the watch.
+var ErrNoBudget = errors.New("--watch needs a monthly budget, because --max-cost caps only each job; " +
+	"set HOPCOPY_MONTHLY_BUDGET, or give --monthly-budget to 'init', 'cluster up' or every 'coordinator'")
+
+// A Cluster runs the jobs of a watch. The calls about a job are concurrent, and return when it is no longer active.
+type Cluster interface {
+	ReadState(ctx context.Context) (*hopcopyv1.WatchState, error)
+	// SubmitJob resumes the paused job with the locations and the directories of spec, if there is one.
+	SubmitJob(ctx context.Context, spec *hopcopyv1.JobSpec) (*hopcopyv1.Job, error)
+	FollowJob(ctx context.Context, id string) (*hopcopyv1.Job, error)
+	CancelJob(ctx context.Context, id string) (*hopcopyv1.Job, error)
+}
+
+// Config describes a watch.
+type Config struct {
+	// Spec is valid, and names no directory.
+	Spec    *hopcopyv1.JobSpec
+	Cluster Cluster
+	Source  store.Store
+	// Profile has the prices that decide which directories share a job.
+	Profile  *profile.Profile
+	Interval time.Duration
+	// MaxDepth is the number of levels below the source in which a directory can be complete.
+	MaxDepth int
+	// Log prints one line.
+	Log func(format string, arguments ...any)
+}
+
+// Summary describes a watch that has ended.
+type Summary struct {
+	// JobIDs holds the jobs that it has followed to their end.
+	JobIDs []string `json:"job_ids"`
+	// PendingDirectories holds the complete directories that a destination still lacks.
+	PendingDirectories []string `json:"pending_directories"`
+}
+
+// An outcome is the result of one call of the Cluster for a batch.
+type outcome struct {
+	batch *batch
+	job   *hopcopyv1.Job
+	err   error
+}
+
+// A watcher belongs to the goroutine of Run.
+type watcher struct {
+	Config
+	*partners
+	scanner *scanner
+	state   *hopcopyv1.WatchState
+	// isStale means that a job has stopped since state was read.
+	isStale bool
+	// batches holds all complete directories that are known to be undelivered, oldest first.
+	batches  []*batch
+	outcomes chan outcome
+	calls    sync.WaitGroup
+	summary  Summary
+}
+
+// Run polls until ctx ends, and leaves its active jobs running. Only an error of the first poll ends it earlier.
+func Run(ctx context.Context, config Config) (Summary, error) {
+	w := &watcher{Config: config, isStale: true, outcomes: make(chan outcome), summary: Summary{[]string{}, []string{}}}
+	var err error
+	if w.partners, err = newPartners(config.Spec); err != nil {
+		return w.summary, err
+	}
+	w.scanner = newScanner(config, w.partners)
+	ctx, cancel := context.WithCancel(ctx)
+	defer w.calls.Wait()
+	defer cancel()
+	ticker := time.NewTicker(config.Interval)
+	defer ticker.Stop()
+	startTime := time.Now()
+	if err := w.runPoll(ctx); err != nil && ctx.Err() == nil {
+		return w.summary, err
+	} else if err == nil {
+		w.Log("watching every %v down to depth %d; the first poll took %v, and %d directories are recorded as delivered",
+			w.Interval, w.MaxDepth, time.Since(startTime).Round(time.Millisecond), len(w.state.GetDeliveredMasks()))
+	}
+	for w.waitForPoll(ctx, ticker.C) {
+		if err := w.runPoll(ctx); err != nil && ctx.Err() == nil {
+			w.Log("the poll has failed, and is repeated: %v", err)
+		}
+	}
+	for _, b := range w.batches {
+		w.summary.PendingDirectories = append(w.summary.PendingDirectories, b.directories...)
+	}
+	w.summary.PendingDirectories = slices.Compact(slices.Sorted(slices.Values(w.summary.PendingDirectories)))
+	return w.summary, nil
+}
+
+// waitForPoll reports false once ctx has ended. The end of a job starts a poll too, because other batches may wait for it.
+func (w *watcher) waitForPoll(ctx context.Context, ticks <-chan time.Time) bool {
+	select {
+	case <-ctx.Done():
+	case <-ticks:
+	case stopped := <-w.outcomes:
+		w.applyOutcome(stopped)
+	}
+	for ctx.Err() == nil {
+		select {
+		case stopped := <-w.outcomes:
+			w.applyOutcome(stopped)
+		default:
+			return true
+		}
+	}
+	return false
+}
+
+// runPoll asks the cluster only if a job has stopped or may start, so an idle poll makes only requests to the source.
+func (w *watcher) runPoll(ctx context.Context) error {
+	wasStale := w.isStale
+	if wasStale {
+		if err := w.readState(ctx); err != nil {
+			return err
+		}
+	}
+	complete, scanErr := w.scanner.findComplete(ctx, w.listCoveredMasks())
+	if !wasStale && (len(complete) > 0 || slices.ContainsFunc(w.batches, (*batch).isDue)) {
+		if err := w.readState(ctx); err != nil {
+			return errors.Join(scanErr, err)
+		}
+	}
+	covered := w.listCoveredMasks()
+	for directory := range complete {
+		complete[directory] &^= covered.getMask(directory)
+	}
+	w.batches = append(w.batches, w.formBatches(ctx, complete)...)
+	w.startDueBatches(ctx)
+	return scanErr
+}
+
+func (w *watcher) readState(ctx context.Context) error {
+	state, err := w.Cluster.ReadState(ctx)
+	if err != nil {
+		return err
+	} else if state.GetMonthlyBudgetNanodollars() == 0 {
+		return ErrNoBudget
+	}
+	w.adoptJobs(state.GetUnfinishedJobs())
+	w.state, w.isStale = state, false
+	return nil
+}
+
+// adoptJobs gives each unfinished job at one of the destinations a batch, whichever watch has submitted it.
+func (w *watcher) adoptJobs(unfinished []*hopcopyv1.Job) {
+	for _, b := range w.batches {
+		b.job = nil
+	}
+	for _, job := range unfinished {
+		mask, directories := w.findSharedMask(job.GetSpec()), job.GetSpec().GetSelection().GetDirectories()
+		if mask == 0 {
+			continue
+		}
+		index := slices.IndexFunc(w.batches, func(b *batch) bool {
+			return b.job == nil && b.mask == mask && slices.Equal(b.directories, directories)
+		})
+		if index < 0 {
+			index = len(w.batches)
+			w.batches = append(w.batches, &batch{directories: directories, mask: mask, precedesWatch: w.state == nil})
+		}
+		w.batches[index].job = job
+	}
+}
+
+// A coverage holds, by directory, the destinations that have it, and those for which a batch has it.
+type coverage struct{ delivered, batched map[string]uint32 }
+
+func (c coverage) getMask(directory string) uint32 {
+	return c.delivered[directory] | c.batched[directory]
+}
+
+func (w *watcher) listCoveredMasks() coverage {
+	covered := coverage{delivered: w.state.GetDeliveredMasks(), batched: map[string]uint32{}}
+	for _, b := range w.batches {
+		for _, directory := range b.directories {
+			covered.batched[directory] |= b.mask
+		}
+	}
+	return covered
+}
+
+// startDueBatches requires a state that this poll has read, if a batch is due.
+func (w *watcher) startDueBatches(ctx context.Context) {
+	backlogCount := 0
+	for _, b := range w.batches {
+		if b.isRunning && b.isBacklog {
+			backlogCount++
+		}
+	}
+	available := units.Money(w.state.GetAvailableNanodollars())
+	for _, b := range w.batches {
+		switch id := b.job.GetId(); {
+		case !b.isDue():
+		case b.job != nil && !w.isCurrent(b.job.GetSpec(), b.directories, b.mask):
+			w.Log("canceling %s, which has other partners, filters or options than the watch", id)
+			w.startCall(ctx, b, func() (*hopcopyv1.Job, error) { return w.Cluster.CancelJob(ctx, id) })
+			b.isOutdated = true
+		case b.job.GetState().IsActive():
+			w.Log("following %s, which delivers %s", id, w.describeBatch(b.directories, b.mask))
+			w.startCall(ctx, b, func() (*hopcopyv1.Job, error) { return w.Cluster.FollowJob(ctx, id) })
+		case b.isBacklog && backlogCount >= maxBacklogJobCount:
+		case w.submitBatch(ctx, b, &available) && b.isBacklog:
+			backlogCount++
+		}
+	}
+	w.batches = slices.DeleteFunc(w.batches, func(b *batch) bool { return len(b.directories) == 0 })
+}
+
+// submitBatch reports whether it has started or resumed a job. It then subtracts what that needs from available.
+func (w *watcher) submitBatch(ctx context.Context, b *batch, available *units.Money) bool {
+	if b.job == nil {
+		w.trimBatch(ctx, b)
+	}
+	if len(b.directories) == 0 {
+		return false
+	}
+	spec := w.buildSpec(b.directories, b.mask)
+	if b.job != nil && spec.MaxCostNanodollars != nil { // An operator may have raised the cap.
+		spec.MaxCostNanodollars = new(max(spec.GetMaxCostNanodollars(), b.job.GetMaxCostNanodollars()))
+	}
+	required := max(b.computeRequiredBudget(), w.estimateFixedCost(b.mask))
+	if obstacle := w.findObstacle(b, required > *available); obstacle != "" {
+		if obstacle != b.obstacle {
+			w.Log("%s waits: %s", w.describeBatch(b.directories, b.mask), obstacle)
+		}
+		b.obstacle, b.dueTime = obstacle, time.Now().Add(min(blockedPollCount*w.Interval, w.getMaxRetryDelay()))
+		return false
+	}
+	*available -= required
+	w.Log("delivering %s", w.describeBatch(b.directories, b.mask))
+	w.startCall(ctx, b, func() (*hopcopyv1.Job, error) { return w.Cluster.SubmitJob(ctx, spec) })
+	return true
+}
+
+// findObstacle returns why a submit for b would be wrong or futile now, or "".
+func (w *watcher) findObstacle(b *batch, exceedsBudget bool) string {
+	switch job := b.job; {
+	case job.GetStopCause() == "request" && !b.precedesWatch:
+		return fmt.Sprintf("%s is paused on request; run 'hopcopy job resume %[1]s'", job.GetId())
+	case job.GetStopCause() == "cap" && !b.precedesWatch:
+		return fmt.Sprintf("%s has reached its cap. %s", job.GetId(), job.GetNextStep())
+	case exceedsBudget:
+		return fmt.Sprintf(
+			"too little is left of the monthly budget of %v",
+			units.Money(w.state.GetMonthlyBudgetNanodollars()),
+		)
+	}
+	return ""
+}
+
+// trimBatch removes the directories that another job has delivered and, before a retry, those that are no longer complete.
+func (w *watcher) trimBatch(ctx context.Context, b *batch) {
+	b.directories = slices.DeleteFunc(slices.Clone(b.directories), func(directory string) bool {
+		return b.mask&^w.state.GetDeliveredMasks()[directory] == 0
+	})
+	if b.failureCount > 0 && b.obstacle == "" {
+		b.directories = w.scanner.removeIncomplete(ctx, b.directories)
+	}
+}
+
+func (w *watcher) startCall(ctx context.Context, b *batch, call func() (*hopcopyv1.Job, error)) {
+	b.isRunning, b.obstacle, b.precedesWatch, b.isOutdated = true, "", false, false
+	w.calls.Go(func() {
+		job, err := call()
+		if ctx.Err() == nil {
+			select {
+			case w.outcomes <- outcome{b, job, err}:
+			case <-ctx.Done():
+			}
+		}
+	})
+}

@@ -1,0 +1,103 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/test/harness"
+)
+
+const watchFlagLines = "publish_last = [\"done\"]\nwatch = \"200ms\""
+
+// waitForRun waits until the partners of mask have the sentinel of run, and the cluster has no active job.
+func (f *fixture) waitForRun(run string, destinationIndexes ...int) (jobs []harness.Job) {
+	f.t.Helper()
+	f.waitUntil(run+" is delivered", func() bool {
+		for _, index := range destinationIndexes {
+			if _, err := os.Stat(filepath.Join(f.destinations[index], run, "done")); err != nil {
+				return false
+			}
+		}
+		jobs = fetchDocument[harness.JobList](f, 0, "job", "list").Jobs
+		return !slices.ContainsFunc(jobs, func(job harness.Job) bool { return !job.HasStopped() })
+	})
+	return jobs
+}
+
+func (f *fixture) stopWatch(watch *harness.Process) harness.Result {
+	f.t.Helper()
+	require.NoError(f.t, watch.Process.Signal(syscall.SIGTERM))
+	result := watch.WaitForResult()
+	require.Zero(f.t, result.ExitCode, result.Stderr)
+	f.t.Log(result.Stderr)
+	return result
+}
+
+func TestWatchNeedsABudgetAndASentinel(t *testing.T) {
+	f := newFixture(t)
+	for flagLines, expected := range map[string]string{
+		watchFlagLines:                     "needs a monthly budget",
+		`watch = "1m"`:                     "need --publish-last",
+		watchFlagLines + "\ndetach = true": "cannot be combined with --detach",
+	} {
+		result := f.cli.RunCommand(f.ctx, "cp", "--delivery", f.writeDeliveryFile(flagLines, `["+ **"]`))
+		require.Equal(t, 2, result.ExitCode)
+		require.Contains(t, result.Stderr, expected)
+	}
+}
+
+func TestRestartedWatchNeitherMissesNorRepeatsARun(t *testing.T) {
+	f := newFixture(t)
+	f.cli.Environment = []string{"HOPCOPY_MONTHLY_BUDGET=0.5"} // It is below the cap of one job.
+	f.writeSourceKeys("2027/a/S1/reads", "2027/a/S2/reads", "2027/a/done", "b/S1/reads")
+	path := f.writeDeliveryFile(watchFlagLines, `["+ S1/", "+ done", "- **"]`)
+	watch := f.cli.StartCommand(f.ctx, "cp", "--delivery", path)
+	require.Len(t, f.waitForRun("2027/a", 0, 1), 1)
+	require.NoDirExists(t, filepath.Join(f.destinations[0], "b"))
+	require.NoDirExists(t, filepath.Join(f.destinations[1], "2027/a/S2"))
+	require.NoError(t, watch.Process.Kill())
+	watch.WaitForResult()
+
+	// The partner empties its inbox, so only the sender knows of the delivery.
+	require.NoError(t, os.RemoveAll(filepath.Join(f.destinations[0], "2027")))
+	f.writeSourceKeys("b/done")
+	watch = f.cli.StartCommand(f.ctx, "cp", "--delivery", path)
+	require.Len(t, f.waitForRun("b", 0, 1), 2)
+	f.stopWatch(watch)
+
+	watch = f.cli.StartCommand(f.ctx, "cp", "--delivery", f.writeDeliveryFile(watchFlagLines, `["+ **"]`))
+	f.waitUntil("the wider filter applies to the earlier run", func() bool {
+		_, err := os.Stat(filepath.Join(f.destinations[1], "2027/a/S2/reads"))
+		return err == nil
+	})
+	for _, job := range f.waitForRun("2027/a", 1)[2:] {
+		require.Equal(t, "done", job.State, job.Reason)
+		require.Len(t, job.Destinations, 1)
+	}
+	f.stopWatch(watch)
+	require.NoDirExists(t, filepath.Join(f.destinations[0], "2027"))
+}
+
+func TestFailingRunHoldsUpNoOtherRunOrPartner(t *testing.T) {
+	f := newFixture(t)
+	f.startCluster("--monthly-budget", "5")
+	f.writeSourceKeys("a/reads", "a/done", "b/reads", "b/done")
+	foreignPath := filepath.Join(f.destinations[1], "a/reads")
+	require.NoError(t, os.MkdirAll(filepath.Dir(foreignPath), 0o755))
+	require.NoError(t, os.WriteFile(foreignPath, []byte("the partner's own file"), 0o644))
+	watch := f.cli.StartCommand(f.ctx, "cp", "--delivery", f.writeDeliveryFile(watchFlagLines, `["+ **"]`))
+	f.waitForRun("b", 0, 1)
+	f.waitForRun("a", 0)
+	require.NoFileExists(t, filepath.Join(f.destinations[1], "a/done"))
+	require.NoError(t, os.Remove(foreignPath))
+	f.waitForRun("a", 1)
+	require.Regexp(t, `has not delivered "a/" to seoul, which is retried in .*"a/reads"`, f.stopWatch(watch).Stderr)
+	for _, destination := range f.destinations {
+		require.Zero(t, f.cli.RunCommand(f.ctx, "verify", destination).ExitCode, destination)
+	}
+}
