@@ -176,7 +176,8 @@ func (f *finisher) recordCompletion(ctx context.Context) error {
 	f.completion = &receipt.Marker{
 		Origin: origin, Pass: f.pass.GetNumber(),
 		Objects: f.task.GetTotal().GetObjects(), Bytes: units.Bytes(f.task.GetTotal().GetBytes()),
-		IsPartial:    origin.SelectionID != "" || !f.writers.isWholeRoot() || f.task.GetHasOmissions(),
+		IsPartial: origin.SelectionID != "" || !f.writers.isWholeRoot() || f.task.GetHasOmissions() ||
+			f.config.Assignment.GetSpec().GetSelection().GetCompleteOnly(),
 		DeliversOnce: f.policy.DeliversOnce, DeliveryDigest: delivery.Digest, Unfinished: unfinished,
 	}
 	if f.completion.ReceiptFileCounts = table.CountJobFiles(origin.JobID); f.writers.isWholeRoot() {
