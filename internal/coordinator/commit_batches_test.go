@@ -41,7 +41,7 @@ func TestFinishedJobsThatExceedOneCommitAreRebuiltWithoutNewMarks(t *testing.T) 
 	}
 	l.machine.FinishRestore(marks)
 	require.NoError(t, l.commitEvents(l.handleTick))
-	require.Len(t, l.status.listSnapshots(), jobCount)
+	require.Len(t, l.status.listJobs().Snapshots, jobCount)
 
 	rebuilt := machine.New(f.config.Machine, [32]byte{}, time.Now())
 	rebuilt.FinishRestore(marks)

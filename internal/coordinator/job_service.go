@@ -188,6 +188,9 @@ func (c *Coordinator) GetJob(
 		snapshot = l.status.getSnapshot(request.Msg.Id)
 		return !snapshot.IsProvisional && (hasTimedOut || !snapshot.Job.GetState().IsActive())
 	})
+	if err == nil && snapshot.Job == nil {
+		snapshot, err = l.readFinishedJob(ctx, request.Msg.Id)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -223,14 +226,22 @@ func (c *Coordinator) ListJobs(
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	snapshots, err := c.ListSnapshots(ctx)
+	l, err := c.getLeader()
 	if err != nil {
 		return nil, err
 	}
-	for _, snapshot := range snapshots {
+	jobs, err := l.waitForJobs(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, snapshot := range jobs.Snapshots {
 		page.AddJobs(snapshot.Job)
 	}
-	return connect.NewResponse(page.BuildResponse()), nil
+	response, err := l.completePage(ctx, page, jobs.Finished)
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(response), nil
 }
 
 // GetCluster returns the coordinators and every gateway whose account is open.
@@ -242,7 +253,7 @@ func (c *Coordinator) GetCluster(
 		return nil, err
 	}
 	cluster := &hopcopyv1.Cluster{Nodes: c.listCoordinatorNodes()}
-	for _, snapshot := range l.status.listSnapshots() {
+	for _, snapshot := range l.status.listJobs().Snapshots {
 		cluster.Nodes = append(cluster.Nodes, snapshot.Nodes...)
 	}
 	return connect.NewResponse(cluster), nil

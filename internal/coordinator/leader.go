@@ -163,6 +163,7 @@ func (l *leader) commitEvents(first func()) error {
 		}
 	}
 	l.status.applyChanges(output.Snapshots, output.RemovedJobIDs)
+	l.status.replaceFinishedJobs(output.FinishedJobs, output.BatchedJobIDs)
 	l.status.raiseCommitments(output.Commitments)
 	l.sendDirectives(output.Directives)
 	l.startActions(output)

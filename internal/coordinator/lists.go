@@ -9,6 +9,7 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/finished"
 	"github.com/hopcopy/hopcopy/internal/job/selection/keylist"
 )
 
@@ -34,12 +35,17 @@ func (l *leader) deleteJobFiles(ctx context.Context, collection machine.Collecti
 	if collection.IsFinal {
 		return l.work.deleteMarks(ctx, jobID)
 	}
-	for _, directory := range getListDirectories(l.status.getSnapshot(jobID).Job) {
-		isShared := slices.ContainsFunc(l.status.listSnapshots(), func(other machine.Snapshot) bool {
+	spec := l.status.getSnapshot(jobID).Job.GetSpec()
+	jobs := l.status.listJobs()
+	if spec == nil {
+		spec = jobs.Finished.FindJob(jobID).GetJob().GetSpec()
+	}
+	for _, directory := range finished.ListDirectories(spec) {
+		isShared := slices.ContainsFunc(jobs.Snapshots, func(other machine.Snapshot) bool {
 			return other.Job.GetId() != jobID && !other.Job.GetIsArchived() &&
-				slices.Contains(getListDirectories(other.Job), directory)
+				slices.Contains(finished.ListDirectories(other.Job.GetSpec()), directory)
 		})
-		if isShared {
+		if isShared || jobs.Finished.IsListInUse(directory, jobID) {
 			continue
 		}
 		if err := l.work.DeleteMetadata(ctx, directory); err != nil {
@@ -47,14 +53,4 @@ func (l *leader) deleteJobFiles(ctx context.Context, collection machine.Collecti
 		}
 	}
 	return l.work.deleteManifests(ctx, jobID)
-}
-
-func getListDirectories(job *hopcopyv1.Job) (directories []string) {
-	selection := job.GetSpec().GetSelection()
-	for _, list := range []*hopcopyv1.ListReference{selection.GetFileList(), selection.GetChecksumList()} {
-		if list != nil {
-			directories = append(directories, keylist.FormatDirectory(list))
-		}
-	}
-	return directories
 }

@@ -16,33 +16,43 @@ const maxOverviewJobCount = 200
 // IsLeader reports whether the coordinator has loaded its state and is running a term.
 func (c *Coordinator) IsLeader() bool { return c.leader.Load() != nil }
 
-// ListSnapshots returns the committed status of all retained jobs in submit order, once none is provisional.
-// The caller must not modify it.
-func (c *Coordinator) ListSnapshots(ctx context.Context) ([]machine.Snapshot, error) {
+// ListStatuses returns the committed status of all retained jobs. The caller must not modify it.
+func (c *Coordinator) ListStatuses(ctx context.Context) (machine.Jobs, error) {
 	l, err := c.getLeader()
 	if err != nil {
-		return nil, err
+		return machine.Jobs{}, err
 	}
-	var snapshots []machine.Snapshot
+	return l.waitForJobs(ctx)
+}
+
+// waitForJobs returns the status of all jobs, once none is provisional.
+func (l *leader) waitForJobs(ctx context.Context) (jobs machine.Jobs, err error) {
 	err = l.waitForStatus(ctx, 0, func(bool) bool {
-		snapshots = l.status.listSnapshots()
-		return !slices.ContainsFunc(snapshots, func(snapshot machine.Snapshot) bool { return snapshot.IsProvisional })
+		jobs = l.status.listJobs()
+		return !slices.ContainsFunc(jobs.Snapshots, func(snapshot machine.Snapshot) bool { return snapshot.IsProvisional })
 	})
 	if err != nil {
-		return nil, err
+		return machine.Jobs{}, err
 	}
-	return snapshots, nil
+	return jobs, nil
 }
 
 // GetOverview returns a summary of one page of jobs, and the full status and measurements of one.
 func (c *Coordinator) GetOverview(
 	ctx context.Context, request *connect.Request[hopcopyv1.GetOverviewRequest],
 ) (*connect.Response[hopcopyv1.Overview], error) {
-	snapshots, err := c.ListSnapshots(ctx)
+	l, err := c.getLeader()
 	if err != nil {
 		return nil, err
 	}
-	selected := selectSnapshot(snapshots, request.Msg.JobId)
+	jobs, err := l.waitForJobs(ctx)
+	selected := selectSnapshot(jobs.Snapshots, request.Msg.JobId)
+	if err == nil && selected.Job == nil {
+		selected, err = l.readFinishedJob(ctx, request.Msg.JobId)
+	}
+	if err != nil {
+		return nil, err
+	}
 	overview := &hopcopyv1.Overview{
 		Nodes: append(c.listCoordinatorNodes(), selected.Nodes...), Job: selected.Job, Activity: selected.Activity,
 	}

@@ -1,15 +1,16 @@
 package coordinator
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
 
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/finished"
 )
 
 // statusTable holds the committed status of all jobs, so that reads never wait for the event loop.
@@ -18,6 +19,8 @@ type statusTable struct {
 	snapshots map[string]machine.Snapshot
 	// activeJobIDs holds the jobs that have timeouts to check.
 	activeJobIDs map[string]struct{}
+	// finishedJobs has the jobs that snapshots lacks.
+	finishedJobs finished.Table
 	changed      concurrent.Signal
 }
 
@@ -44,6 +47,25 @@ func (t *statusTable) applyChanges(snapshots []machine.Snapshot, removedJobIDs [
 		delete(t.snapshots, id)
 	}
 	t.changed.NotifyAll()
+}
+
+// replaceFinishedJobs moves the jobs with batchedJobIDs from the snapshots to table, unless that is nil.
+func (t *statusTable) replaceFinishedJobs(table *finished.Table, batchedJobIDs []string) {
+	if table == nil {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.finishedJobs = *table
+	for _, id := range batchedJobIDs {
+		delete(t.snapshots, id)
+	}
+}
+
+func (t *statusTable) getFinishedJobs() finished.Table {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.finishedJobs
 }
 
 // raiseCommitments keeps the committed spend of each snapshot an upper bound until the next one replaces it.
@@ -80,11 +102,11 @@ func (t *statusTable) getSnapshot(id string) machine.Snapshot {
 	return t.snapshots[id]
 }
 
-// listSnapshots returns all jobs in submit order.
-func (t *statusTable) listSnapshots() []machine.Snapshot {
+// listJobs returns all jobs, each once: as a snapshot, in submit order, or in the table.
+func (t *statusTable) listJobs() machine.Jobs {
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return slices.SortedFunc(maps.Values(t.snapshots), func(a, b machine.Snapshot) int {
-		return cmp.Or(a.Job.SubmitTime.AsTime().Compare(b.Job.SubmitTime.AsTime()), cmp.Compare(a.Job.Id, b.Job.Id))
-	})
+	jobs := machine.Jobs{Snapshots: slices.Collect(maps.Values(t.snapshots)), Finished: t.finishedJobs}
+	t.mutex.Unlock()
+	slices.SortFunc(jobs.Snapshots, func(a, b machine.Snapshot) int { return hopcopyv1.CompareSubmitOrder(a.Job, b.Job) })
+	return jobs
 }

@@ -18,5 +18,5 @@ func TestGrantBetweenTwoSnapshotsRaisesTheCommittedSpend(t *testing.T) {
 	})
 	require.EqualValues(t, 150, table.getSnapshot("job").Job.CommittedNanodollars)
 	require.EqualValues(t, 100, first.CommittedNanodollars)
-	require.Len(t, table.listSnapshots(), 1)
+	require.Len(t, table.listJobs().Snapshots, 1)
 }

@@ -221,6 +221,8 @@ type Record struct {
 	//	*Record_Segment
 	//	*Record_Mark
 	//	*Record_Control
+	//	*Record_Batch
+	//	*Record_Details
 	Kind          isRecord_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -324,6 +326,24 @@ func (x *Record) GetControl() *ControlRecord {
 	return nil
 }
 
+func (x *Record) GetBatch() *FinishedBatch {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_Batch); ok {
+			return x.Batch
+		}
+	}
+	return nil
+}
+
+func (x *Record) GetDetails() *FinishedDetails {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_Details); ok {
+			return x.Details
+		}
+	}
+	return nil
+}
+
 type isRecord_Kind interface {
 	isRecord_Kind()
 }
@@ -352,6 +372,14 @@ type Record_Control struct {
 	Control *ControlRecord `protobuf:"bytes,7,opt,name=control,proto3,oneof"`
 }
 
+type Record_Batch struct {
+	Batch *FinishedBatch `protobuf:"bytes,8,opt,name=batch,proto3,oneof"`
+}
+
+type Record_Details struct {
+	Details *FinishedDetails `protobuf:"bytes,9,opt,name=details,proto3,oneof"`
+}
+
 func (*Record_Job) isRecord_Kind() {}
 
 func (*Record_Progress) isRecord_Kind() {}
@@ -363,6 +391,236 @@ func (*Record_Segment) isRecord_Kind() {}
 func (*Record_Mark) isRecord_Kind() {}
 
 func (*Record_Control) isRecord_Kind() {}
+
+func (*Record_Batch) isRecord_Kind() {}
+
+func (*Record_Details) isRecord_Kind() {}
+
+// A FinishedBatch indexes jobs that have left the state machine.
+type FinishedBatch struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// A FinishedJobs in one zstd frame, with the fields that lists and later jobs depend on.
+	Summaries []byte `protobuf:"bytes,2,opt,name=summaries,proto3" json:"summaries,omitempty"`
+	// Sorted FNV-1a hashes of the job IDs, and of the request IDs, destinations and lists of the jobs.
+	IdHashes             []uint64 `protobuf:"fixed64,3,rep,packed,name=id_hashes,json=idHashes,proto3" json:"id_hashes,omitempty"`
+	KeyHashes            []uint64 `protobuf:"fixed64,4,rep,packed,name=key_hashes,json=keyHashes,proto3" json:"key_hashes,omitempty"`
+	FirstSubmitUnixNanos int64    `protobuf:"varint,5,opt,name=first_submit_unix_nanos,json=firstSubmitUnixNanos,proto3" json:"first_submit_unix_nanos,omitempty"`
+	LastSubmitUnixNanos  int64    `protobuf:"varint,6,opt,name=last_submit_unix_nanos,json=lastSubmitUnixNanos,proto3" json:"last_submit_unix_nanos,omitempty"`
+	LastEndUnixNanos     int64    `protobuf:"varint,7,opt,name=last_end_unix_nanos,json=lastEndUnixNanos,proto3" json:"last_end_unix_nanos,omitempty"`
+	NextExpiryUnixNanos  int64    `protobuf:"varint,8,opt,name=next_expiry_unix_nanos,json=nextExpiryUnixNanos,proto3" json:"next_expiry_unix_nanos,omitempty"`
+	HasProbe             bool     `protobuf:"varint,9,opt,name=has_probe,json=hasProbe,proto3" json:"has_probe,omitempty"`
+	// By UTC month: what the jobs count against its budget, and what they have spent in it.
+	MonthlyCommitments map[string]int64 `protobuf:"bytes,10,rep,name=monthly_commitments,json=monthlyCommitments,proto3" json:"monthly_commitments,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	MonthlySpend       map[string]int64 `protobuf:"bytes,11,rep,name=monthly_spend,json=monthlySpend,proto3" json:"monthly_spend,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The sum of the jobs' pool_bytes in each billing period.
+	TierUsages    []*TierUsage `protobuf:"bytes,12,rep,name=tier_usages,json=tierUsages,proto3" json:"tier_usages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishedBatch) Reset() {
+	*x = FinishedBatch{}
+	mi := &file_wire_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishedBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishedBatch) ProtoMessage() {}
+
+func (x *FinishedBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishedBatch.ProtoReflect.Descriptor instead.
+func (*FinishedBatch) Descriptor() ([]byte, []int) {
+	return file_wire_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FinishedBatch) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *FinishedBatch) GetSummaries() []byte {
+	if x != nil {
+		return x.Summaries
+	}
+	return nil
+}
+
+func (x *FinishedBatch) GetIdHashes() []uint64 {
+	if x != nil {
+		return x.IdHashes
+	}
+	return nil
+}
+
+func (x *FinishedBatch) GetKeyHashes() []uint64 {
+	if x != nil {
+		return x.KeyHashes
+	}
+	return nil
+}
+
+func (x *FinishedBatch) GetFirstSubmitUnixNanos() int64 {
+	if x != nil {
+		return x.FirstSubmitUnixNanos
+	}
+	return 0
+}
+
+func (x *FinishedBatch) GetLastSubmitUnixNanos() int64 {
+	if x != nil {
+		return x.LastSubmitUnixNanos
+	}
+	return 0
+}
+
+func (x *FinishedBatch) GetLastEndUnixNanos() int64 {
+	if x != nil {
+		return x.LastEndUnixNanos
+	}
+	return 0
+}
+
+func (x *FinishedBatch) GetNextExpiryUnixNanos() int64 {
+	if x != nil {
+		return x.NextExpiryUnixNanos
+	}
+	return 0
+}
+
+func (x *FinishedBatch) GetHasProbe() bool {
+	if x != nil {
+		return x.HasProbe
+	}
+	return false
+}
+
+func (x *FinishedBatch) GetMonthlyCommitments() map[string]int64 {
+	if x != nil {
+		return x.MonthlyCommitments
+	}
+	return nil
+}
+
+func (x *FinishedBatch) GetMonthlySpend() map[string]int64 {
+	if x != nil {
+		return x.MonthlySpend
+	}
+	return nil
+}
+
+func (x *FinishedBatch) GetTierUsages() []*TierUsage {
+	if x != nil {
+		return x.TierUsages
+	}
+	return nil
+}
+
+type FinishedDetails struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A FinishedJobs in one zstd frame, with the status and the history of each job of a batch.
+	Statuses      []byte `protobuf:"bytes,1,opt,name=statuses,proto3" json:"statuses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishedDetails) Reset() {
+	*x = FinishedDetails{}
+	mi := &file_wire_state_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishedDetails) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishedDetails) ProtoMessage() {}
+
+func (x *FinishedDetails) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_state_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishedDetails.ProtoReflect.Descriptor instead.
+func (*FinishedDetails) Descriptor() ([]byte, []int) {
+	return file_wire_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FinishedDetails) GetStatuses() []byte {
+	if x != nil {
+		return x.Statuses
+	}
+	return nil
+}
+
+type FinishedJobs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Records       []*JobRecord           `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishedJobs) Reset() {
+	*x = FinishedJobs{}
+	mi := &file_wire_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishedJobs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishedJobs) ProtoMessage() {}
+
+func (x *FinishedJobs) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishedJobs.ProtoReflect.Descriptor instead.
+func (*FinishedJobs) Descriptor() ([]byte, []int) {
+	return file_wire_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FinishedJobs) GetRecords() []*JobRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
 
 // JobRecord is the part of a job that changes rarely.
 type JobRecord struct {
@@ -443,7 +701,7 @@ type JobRecord struct {
 
 func (x *JobRecord) Reset() {
 	*x = JobRecord{}
-	mi := &file_wire_state_proto_msgTypes[1]
+	mi := &file_wire_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -455,7 +713,7 @@ func (x *JobRecord) String() string {
 func (*JobRecord) ProtoMessage() {}
 
 func (x *JobRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[1]
+	mi := &file_wire_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,7 +726,7 @@ func (x *JobRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRecord.ProtoReflect.Descriptor instead.
 func (*JobRecord) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{1}
+	return file_wire_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *JobRecord) GetJob() *v1.Job {
@@ -776,7 +1034,7 @@ type Separation struct {
 
 func (x *Separation) Reset() {
 	*x = Separation{}
-	mi := &file_wire_state_proto_msgTypes[2]
+	mi := &file_wire_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +1046,7 @@ func (x *Separation) String() string {
 func (*Separation) ProtoMessage() {}
 
 func (x *Separation) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[2]
+	mi := &file_wire_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +1059,7 @@ func (x *Separation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Separation.ProtoReflect.Descriptor instead.
 func (*Separation) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{2}
+	return file_wire_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Separation) GetDownMask() uint32 {
@@ -858,7 +1116,7 @@ type ControlRecord struct {
 
 func (x *ControlRecord) Reset() {
 	*x = ControlRecord{}
-	mi := &file_wire_state_proto_msgTypes[3]
+	mi := &file_wire_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +1128,7 @@ func (x *ControlRecord) String() string {
 func (*ControlRecord) ProtoMessage() {}
 
 func (x *ControlRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[3]
+	mi := &file_wire_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +1141,7 @@ func (x *ControlRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlRecord.ProtoReflect.Descriptor instead.
 func (*ControlRecord) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{3}
+	return file_wire_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ControlRecord) GetLinks() []*LinkEstimate {
@@ -952,7 +1210,7 @@ type LinkRate struct {
 
 func (x *LinkRate) Reset() {
 	*x = LinkRate{}
-	mi := &file_wire_state_proto_msgTypes[4]
+	mi := &file_wire_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1222,7 @@ func (x *LinkRate) String() string {
 func (*LinkRate) ProtoMessage() {}
 
 func (x *LinkRate) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[4]
+	mi := &file_wire_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1235,7 @@ func (x *LinkRate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkRate.ProtoReflect.Descriptor instead.
 func (*LinkRate) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{4}
+	return file_wire_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LinkRate) GetLink() *v1.Link {
@@ -1006,7 +1264,7 @@ type LinkEstimate struct {
 
 func (x *LinkEstimate) Reset() {
 	*x = LinkEstimate{}
-	mi := &file_wire_state_proto_msgTypes[5]
+	mi := &file_wire_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1276,7 @@ func (x *LinkEstimate) String() string {
 func (*LinkEstimate) ProtoMessage() {}
 
 func (x *LinkEstimate) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[5]
+	mi := &file_wire_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1289,7 @@ func (x *LinkEstimate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkEstimate.ProtoReflect.Descriptor instead.
 func (*LinkEstimate) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{5}
+	return file_wire_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LinkEstimate) GetLink() *v1.Link {
@@ -1083,7 +1341,7 @@ type ProgressRecord struct {
 
 func (x *ProgressRecord) Reset() {
 	*x = ProgressRecord{}
-	mi := &file_wire_state_proto_msgTypes[6]
+	mi := &file_wire_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1353,7 @@ func (x *ProgressRecord) String() string {
 func (*ProgressRecord) ProtoMessage() {}
 
 func (x *ProgressRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[6]
+	mi := &file_wire_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1366,7 @@ func (x *ProgressRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressRecord.ProtoReflect.Descriptor instead.
 func (*ProgressRecord) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{6}
+	return file_wire_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ProgressRecord) GetClosedSpend() int64 {
@@ -1254,7 +1512,7 @@ type TierUsage struct {
 
 func (x *TierUsage) Reset() {
 	*x = TierUsage{}
-	mi := &file_wire_state_proto_msgTypes[7]
+	mi := &file_wire_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1524,7 @@ func (x *TierUsage) String() string {
 func (*TierUsage) ProtoMessage() {}
 
 func (x *TierUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[7]
+	mi := &file_wire_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1537,7 @@ func (x *TierUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TierUsage.ProtoReflect.Descriptor instead.
 func (*TierUsage) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{7}
+	return file_wire_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TierUsage) GetPeriodStartUnixNanos() int64 {
@@ -1341,7 +1599,7 @@ type PassProgress struct {
 
 func (x *PassProgress) Reset() {
 	*x = PassProgress{}
-	mi := &file_wire_state_proto_msgTypes[8]
+	mi := &file_wire_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1611,7 @@ func (x *PassProgress) String() string {
 func (*PassProgress) ProtoMessage() {}
 
 func (x *PassProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[8]
+	mi := &file_wire_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1624,7 @@ func (x *PassProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassProgress.ProtoReflect.Descriptor instead.
 func (*PassProgress) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{8}
+	return file_wire_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PassProgress) GetCheckpoint() *ListCheckpoint {
@@ -1510,7 +1768,7 @@ type DestinationTotals struct {
 
 func (x *DestinationTotals) Reset() {
 	*x = DestinationTotals{}
-	mi := &file_wire_state_proto_msgTypes[9]
+	mi := &file_wire_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1780,7 @@ func (x *DestinationTotals) String() string {
 func (*DestinationTotals) ProtoMessage() {}
 
 func (x *DestinationTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[9]
+	mi := &file_wire_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1793,7 @@ func (x *DestinationTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DestinationTotals.ProtoReflect.Descriptor instead.
 func (*DestinationTotals) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{9}
+	return file_wire_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DestinationTotals) GetNeeded() *Volume {
@@ -1669,7 +1927,7 @@ type FinishScan struct {
 
 func (x *FinishScan) Reset() {
 	*x = FinishScan{}
-	mi := &file_wire_state_proto_msgTypes[10]
+	mi := &file_wire_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1681,7 +1939,7 @@ func (x *FinishScan) String() string {
 func (*FinishScan) ProtoMessage() {}
 
 func (x *FinishScan) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[10]
+	mi := &file_wire_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1694,7 +1952,7 @@ func (x *FinishScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishScan.ProtoReflect.Descriptor instead.
 func (*FinishScan) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{10}
+	return file_wire_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FinishScan) GetTask() *FinishTask {
@@ -1737,7 +1995,7 @@ type GatewayRecord struct {
 
 func (x *GatewayRecord) Reset() {
 	*x = GatewayRecord{}
-	mi := &file_wire_state_proto_msgTypes[11]
+	mi := &file_wire_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1749,7 +2007,7 @@ func (x *GatewayRecord) String() string {
 func (*GatewayRecord) ProtoMessage() {}
 
 func (x *GatewayRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[11]
+	mi := &file_wire_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1762,7 +2020,7 @@ func (x *GatewayRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayRecord.ProtoReflect.Descriptor instead.
 func (*GatewayRecord) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{11}
+	return file_wire_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GatewayRecord) GetPeer() *Peer {
@@ -1864,7 +2122,7 @@ type RingPosition struct {
 
 func (x *RingPosition) Reset() {
 	*x = RingPosition{}
-	mi := &file_wire_state_proto_msgTypes[12]
+	mi := &file_wire_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +2134,7 @@ func (x *RingPosition) String() string {
 func (*RingPosition) ProtoMessage() {}
 
 func (x *RingPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[12]
+	mi := &file_wire_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +2147,7 @@ func (x *RingPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RingPosition.ProtoReflect.Descriptor instead.
 func (*RingPosition) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{12}
+	return file_wire_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RingPosition) GetRank() uint32 {
@@ -1953,7 +2211,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_wire_state_proto_msgTypes[13]
+	mi := &file_wire_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2223,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[13]
+	mi := &file_wire_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2236,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{13}
+	return file_wire_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Account) GetStartUnixNanos() int64 {
@@ -2091,7 +2349,7 @@ type VMBilling struct {
 
 func (x *VMBilling) Reset() {
 	*x = VMBilling{}
-	mi := &file_wire_state_proto_msgTypes[14]
+	mi := &file_wire_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2103,7 +2361,7 @@ func (x *VMBilling) String() string {
 func (*VMBilling) ProtoMessage() {}
 
 func (x *VMBilling) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[14]
+	mi := &file_wire_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2116,7 +2374,7 @@ func (x *VMBilling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VMBilling.ProtoReflect.Descriptor instead.
 func (*VMBilling) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{14}
+	return file_wire_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *VMBilling) GetUsdPerHour() float64 {
@@ -2167,7 +2425,7 @@ type SegmentRecord struct {
 
 func (x *SegmentRecord) Reset() {
 	*x = SegmentRecord{}
-	mi := &file_wire_state_proto_msgTypes[15]
+	mi := &file_wire_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2179,7 +2437,7 @@ func (x *SegmentRecord) String() string {
 func (*SegmentRecord) ProtoMessage() {}
 
 func (x *SegmentRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[15]
+	mi := &file_wire_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2192,7 +2450,7 @@ func (x *SegmentRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentRecord.ProtoReflect.Descriptor instead.
 func (*SegmentRecord) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{15}
+	return file_wire_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SegmentRecord) GetSegment() *Segment {
@@ -2308,7 +2566,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_wire_state_proto_msgTypes[16]
+	mi := &file_wire_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2578,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[16]
+	mi := &file_wire_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2591,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{16}
+	return file_wire_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Mark) GetSequence() uint64 {
@@ -2502,7 +2760,7 @@ var File_wire_state_proto protoreflect.FileDescriptor
 const file_wire_state_proto_rawDesc = "" +
 	"\n" +
 	"\x10wire/state.proto\x12\n" +
-	"hopcopy.v1\x1a\x15wire/checkpoint.proto\x1a\x12wire/control.proto\x1a\x0fwire/scan.proto\x1a\x10wire/shard.proto\x1a\x14hopcopy/v1/job.proto\x1a\x18hopcopy/v1/monitor.proto\"\xe9\x02\n" +
+	"hopcopy.v1\x1a\x15wire/checkpoint.proto\x1a\x12wire/control.proto\x1a\x0fwire/scan.proto\x1a\x10wire/shard.proto\x1a\x14hopcopy/v1/job.proto\x1a\x18hopcopy/v1/monitor.proto\"\xd5\x03\n" +
 	"\x06Record\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12)\n" +
 	"\x03job\x18\x02 \x01(\v2\x15.hopcopy.v1.JobRecordH\x00R\x03job\x128\n" +
@@ -2510,8 +2768,36 @@ const file_wire_state_proto_rawDesc = "" +
 	"\agateway\x18\x04 \x01(\v2\x19.hopcopy.v1.GatewayRecordH\x00R\agateway\x125\n" +
 	"\asegment\x18\x05 \x01(\v2\x19.hopcopy.v1.SegmentRecordH\x00R\asegment\x12&\n" +
 	"\x04mark\x18\x06 \x01(\v2\x10.hopcopy.v1.MarkH\x00R\x04mark\x125\n" +
-	"\acontrol\x18\a \x01(\v2\x19.hopcopy.v1.ControlRecordH\x00R\acontrolB\x06\n" +
-	"\x04kind\"\x8a\x10\n" +
+	"\acontrol\x18\a \x01(\v2\x19.hopcopy.v1.ControlRecordH\x00R\acontrol\x121\n" +
+	"\x05batch\x18\b \x01(\v2\x19.hopcopy.v1.FinishedBatchH\x00R\x05batch\x127\n" +
+	"\adetails\x18\t \x01(\v2\x1b.hopcopy.v1.FinishedDetailsH\x00R\adetailsB\x06\n" +
+	"\x04kind\"\xe4\x05\n" +
+	"\rFinishedBatch\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1c\n" +
+	"\tsummaries\x18\x02 \x01(\fR\tsummaries\x12\x1b\n" +
+	"\tid_hashes\x18\x03 \x03(\x06R\bidHashes\x12\x1d\n" +
+	"\n" +
+	"key_hashes\x18\x04 \x03(\x06R\tkeyHashes\x125\n" +
+	"\x17first_submit_unix_nanos\x18\x05 \x01(\x03R\x14firstSubmitUnixNanos\x123\n" +
+	"\x16last_submit_unix_nanos\x18\x06 \x01(\x03R\x13lastSubmitUnixNanos\x12-\n" +
+	"\x13last_end_unix_nanos\x18\a \x01(\x03R\x10lastEndUnixNanos\x123\n" +
+	"\x16next_expiry_unix_nanos\x18\b \x01(\x03R\x13nextExpiryUnixNanos\x12\x1b\n" +
+	"\thas_probe\x18\t \x01(\bR\bhasProbe\x12b\n" +
+	"\x13monthly_commitments\x18\n" +
+	" \x03(\v21.hopcopy.v1.FinishedBatch.MonthlyCommitmentsEntryR\x12monthlyCommitments\x12P\n" +
+	"\rmonthly_spend\x18\v \x03(\v2+.hopcopy.v1.FinishedBatch.MonthlySpendEntryR\fmonthlySpend\x126\n" +
+	"\vtier_usages\x18\f \x03(\v2\x15.hopcopy.v1.TierUsageR\n" +
+	"tierUsages\x1aE\n" +
+	"\x17MonthlyCommitmentsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a?\n" +
+	"\x11MonthlySpendEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"-\n" +
+	"\x0fFinishedDetails\x12\x1a\n" +
+	"\bstatuses\x18\x01 \x01(\fR\bstatuses\"?\n" +
+	"\fFinishedJobs\x12/\n" +
+	"\arecords\x18\x01 \x03(\v2\x15.hopcopy.v1.JobRecordR\arecords\"\x8a\x10\n" +
 	"\tJobRecord\x12!\n" +
 	"\x03job\x18\x01 \x01(\v2\x0f.hopcopy.v1.JobR\x03job\x12*\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x14.hopcopy.v1.JobPhaseR\x05phase\x12.\n" +
@@ -2801,126 +3087,137 @@ func file_wire_state_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_state_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_wire_state_proto_goTypes = []any{
 	(JobPhase)(0),             // 0: hopcopy.v1.JobPhase
 	(StopCause)(0),            // 1: hopcopy.v1.StopCause
 	(GatewayStatus)(0),        // 2: hopcopy.v1.GatewayStatus
 	(*Record)(nil),            // 3: hopcopy.v1.Record
-	(*JobRecord)(nil),         // 4: hopcopy.v1.JobRecord
-	(*Separation)(nil),        // 5: hopcopy.v1.Separation
-	(*ControlRecord)(nil),     // 6: hopcopy.v1.ControlRecord
-	(*LinkRate)(nil),          // 7: hopcopy.v1.LinkRate
-	(*LinkEstimate)(nil),      // 8: hopcopy.v1.LinkEstimate
-	(*ProgressRecord)(nil),    // 9: hopcopy.v1.ProgressRecord
-	(*TierUsage)(nil),         // 10: hopcopy.v1.TierUsage
-	(*PassProgress)(nil),      // 11: hopcopy.v1.PassProgress
-	(*DestinationTotals)(nil), // 12: hopcopy.v1.DestinationTotals
-	(*FinishScan)(nil),        // 13: hopcopy.v1.FinishScan
-	(*GatewayRecord)(nil),     // 14: hopcopy.v1.GatewayRecord
-	(*RingPosition)(nil),      // 15: hopcopy.v1.RingPosition
-	(*Account)(nil),           // 16: hopcopy.v1.Account
-	(*VMBilling)(nil),         // 17: hopcopy.v1.VMBilling
-	(*SegmentRecord)(nil),     // 18: hopcopy.v1.SegmentRecord
-	(*Mark)(nil),              // 19: hopcopy.v1.Mark
-	nil,                       // 20: hopcopy.v1.JobRecord.RequestSpecHashesEntry
-	nil,                       // 21: hopcopy.v1.JobRecord.StoreIdentitiesEntry
-	nil,                       // 22: hopcopy.v1.ControlRecord.TargetVmsEntry
-	nil,                       // 23: hopcopy.v1.TierUsage.PoolBytesEntry
-	nil,                       // 24: hopcopy.v1.TierUsage.LinkDiscountsEntry
-	nil,                       // 25: hopcopy.v1.TierUsage.PriorPoolBytesEntry
-	nil,                       // 26: hopcopy.v1.DestinationTotals.InterruptedCountsEntry
-	nil,                       // 27: hopcopy.v1.Mark.RequestSpecHashesEntry
-	(*v1.Job)(nil),            // 28: hopcopy.v1.Job
-	(v1.JobState)(0),          // 29: hopcopy.v1.JobState
-	(*Pass)(nil),              // 30: hopcopy.v1.Pass
-	(*Peer)(nil),              // 31: hopcopy.v1.Peer
-	(*v1.HistorySample)(nil),  // 32: hopcopy.v1.HistorySample
-	(*v1.Link)(nil),           // 33: hopcopy.v1.Link
-	(*ListCheckpoint)(nil),    // 34: hopcopy.v1.ListCheckpoint
-	(*ShardSet)(nil),          // 35: hopcopy.v1.ShardSet
-	(*Volume)(nil),            // 36: hopcopy.v1.Volume
-	(*v1.ObjectFailure)(nil),  // 37: hopcopy.v1.ObjectFailure
-	(*VerifyScan)(nil),        // 38: hopcopy.v1.VerifyScan
-	(*v1.Omissions)(nil),      // 39: hopcopy.v1.Omissions
-	(*v1.ObjectCounts)(nil),   // 40: hopcopy.v1.ObjectCounts
-	(*v1.WrittenObjects)(nil), // 41: hopcopy.v1.WrittenObjects
-	(*FinishTask)(nil),        // 42: hopcopy.v1.FinishTask
-	(*Scan)(nil),              // 43: hopcopy.v1.Scan
-	(*Task)(nil),              // 44: hopcopy.v1.Task
-	(*Report)(nil),            // 45: hopcopy.v1.Report
-	(*Grant)(nil),             // 46: hopcopy.v1.Grant
-	(*Segment)(nil),           // 47: hopcopy.v1.Segment
+	(*FinishedBatch)(nil),     // 4: hopcopy.v1.FinishedBatch
+	(*FinishedDetails)(nil),   // 5: hopcopy.v1.FinishedDetails
+	(*FinishedJobs)(nil),      // 6: hopcopy.v1.FinishedJobs
+	(*JobRecord)(nil),         // 7: hopcopy.v1.JobRecord
+	(*Separation)(nil),        // 8: hopcopy.v1.Separation
+	(*ControlRecord)(nil),     // 9: hopcopy.v1.ControlRecord
+	(*LinkRate)(nil),          // 10: hopcopy.v1.LinkRate
+	(*LinkEstimate)(nil),      // 11: hopcopy.v1.LinkEstimate
+	(*ProgressRecord)(nil),    // 12: hopcopy.v1.ProgressRecord
+	(*TierUsage)(nil),         // 13: hopcopy.v1.TierUsage
+	(*PassProgress)(nil),      // 14: hopcopy.v1.PassProgress
+	(*DestinationTotals)(nil), // 15: hopcopy.v1.DestinationTotals
+	(*FinishScan)(nil),        // 16: hopcopy.v1.FinishScan
+	(*GatewayRecord)(nil),     // 17: hopcopy.v1.GatewayRecord
+	(*RingPosition)(nil),      // 18: hopcopy.v1.RingPosition
+	(*Account)(nil),           // 19: hopcopy.v1.Account
+	(*VMBilling)(nil),         // 20: hopcopy.v1.VMBilling
+	(*SegmentRecord)(nil),     // 21: hopcopy.v1.SegmentRecord
+	(*Mark)(nil),              // 22: hopcopy.v1.Mark
+	nil,                       // 23: hopcopy.v1.FinishedBatch.MonthlyCommitmentsEntry
+	nil,                       // 24: hopcopy.v1.FinishedBatch.MonthlySpendEntry
+	nil,                       // 25: hopcopy.v1.JobRecord.RequestSpecHashesEntry
+	nil,                       // 26: hopcopy.v1.JobRecord.StoreIdentitiesEntry
+	nil,                       // 27: hopcopy.v1.ControlRecord.TargetVmsEntry
+	nil,                       // 28: hopcopy.v1.TierUsage.PoolBytesEntry
+	nil,                       // 29: hopcopy.v1.TierUsage.LinkDiscountsEntry
+	nil,                       // 30: hopcopy.v1.TierUsage.PriorPoolBytesEntry
+	nil,                       // 31: hopcopy.v1.DestinationTotals.InterruptedCountsEntry
+	nil,                       // 32: hopcopy.v1.Mark.RequestSpecHashesEntry
+	(*v1.Job)(nil),            // 33: hopcopy.v1.Job
+	(v1.JobState)(0),          // 34: hopcopy.v1.JobState
+	(*Pass)(nil),              // 35: hopcopy.v1.Pass
+	(*Peer)(nil),              // 36: hopcopy.v1.Peer
+	(*v1.HistorySample)(nil),  // 37: hopcopy.v1.HistorySample
+	(*v1.Link)(nil),           // 38: hopcopy.v1.Link
+	(*ListCheckpoint)(nil),    // 39: hopcopy.v1.ListCheckpoint
+	(*ShardSet)(nil),          // 40: hopcopy.v1.ShardSet
+	(*Volume)(nil),            // 41: hopcopy.v1.Volume
+	(*v1.ObjectFailure)(nil),  // 42: hopcopy.v1.ObjectFailure
+	(*VerifyScan)(nil),        // 43: hopcopy.v1.VerifyScan
+	(*v1.Omissions)(nil),      // 44: hopcopy.v1.Omissions
+	(*v1.ObjectCounts)(nil),   // 45: hopcopy.v1.ObjectCounts
+	(*v1.WrittenObjects)(nil), // 46: hopcopy.v1.WrittenObjects
+	(*FinishTask)(nil),        // 47: hopcopy.v1.FinishTask
+	(*Scan)(nil),              // 48: hopcopy.v1.Scan
+	(*Task)(nil),              // 49: hopcopy.v1.Task
+	(*Report)(nil),            // 50: hopcopy.v1.Report
+	(*Grant)(nil),             // 51: hopcopy.v1.Grant
+	(*Segment)(nil),           // 52: hopcopy.v1.Segment
 }
 var file_wire_state_proto_depIdxs = []int32{
-	4,  // 0: hopcopy.v1.Record.job:type_name -> hopcopy.v1.JobRecord
-	9,  // 1: hopcopy.v1.Record.progress:type_name -> hopcopy.v1.ProgressRecord
-	14, // 2: hopcopy.v1.Record.gateway:type_name -> hopcopy.v1.GatewayRecord
-	18, // 3: hopcopy.v1.Record.segment:type_name -> hopcopy.v1.SegmentRecord
-	19, // 4: hopcopy.v1.Record.mark:type_name -> hopcopy.v1.Mark
-	6,  // 5: hopcopy.v1.Record.control:type_name -> hopcopy.v1.ControlRecord
-	28, // 6: hopcopy.v1.JobRecord.job:type_name -> hopcopy.v1.Job
-	0,  // 7: hopcopy.v1.JobRecord.phase:type_name -> hopcopy.v1.JobPhase
-	29, // 8: hopcopy.v1.JobRecord.outcome:type_name -> hopcopy.v1.JobState
-	1,  // 9: hopcopy.v1.JobRecord.stop_cause:type_name -> hopcopy.v1.StopCause
-	20, // 10: hopcopy.v1.JobRecord.request_spec_hashes:type_name -> hopcopy.v1.JobRecord.RequestSpecHashesEntry
-	30, // 11: hopcopy.v1.JobRecord.pass:type_name -> hopcopy.v1.Pass
-	31, // 12: hopcopy.v1.JobRecord.fenced_gateways:type_name -> hopcopy.v1.Peer
-	21, // 13: hopcopy.v1.JobRecord.store_identities:type_name -> hopcopy.v1.JobRecord.StoreIdentitiesEntry
-	32, // 14: hopcopy.v1.JobRecord.history:type_name -> hopcopy.v1.HistorySample
-	5,  // 15: hopcopy.v1.JobRecord.separation:type_name -> hopcopy.v1.Separation
-	29, // 16: hopcopy.v1.JobRecord.state_before_stop:type_name -> hopcopy.v1.JobState
-	8,  // 17: hopcopy.v1.ControlRecord.links:type_name -> hopcopy.v1.LinkEstimate
-	22, // 18: hopcopy.v1.ControlRecord.target_vms:type_name -> hopcopy.v1.ControlRecord.TargetVmsEntry
-	7,  // 19: hopcopy.v1.ControlRecord.link_rates:type_name -> hopcopy.v1.LinkRate
-	33, // 20: hopcopy.v1.LinkRate.link:type_name -> hopcopy.v1.Link
-	33, // 21: hopcopy.v1.LinkEstimate.link:type_name -> hopcopy.v1.Link
-	11, // 22: hopcopy.v1.ProgressRecord.pass:type_name -> hopcopy.v1.PassProgress
-	10, // 23: hopcopy.v1.ProgressRecord.tier_usage:type_name -> hopcopy.v1.TierUsage
-	11, // 24: hopcopy.v1.ProgressRecord.previous_pass:type_name -> hopcopy.v1.PassProgress
-	23, // 25: hopcopy.v1.TierUsage.pool_bytes:type_name -> hopcopy.v1.TierUsage.PoolBytesEntry
-	24, // 26: hopcopy.v1.TierUsage.link_discounts:type_name -> hopcopy.v1.TierUsage.LinkDiscountsEntry
-	25, // 27: hopcopy.v1.TierUsage.prior_pool_bytes:type_name -> hopcopy.v1.TierUsage.PriorPoolBytesEntry
-	34, // 28: hopcopy.v1.PassProgress.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	35, // 29: hopcopy.v1.PassProgress.listing_shards:type_name -> hopcopy.v1.ShardSet
-	36, // 30: hopcopy.v1.PassProgress.listed:type_name -> hopcopy.v1.Volume
-	12, // 31: hopcopy.v1.PassProgress.destinations:type_name -> hopcopy.v1.DestinationTotals
-	37, // 32: hopcopy.v1.PassProgress.failures:type_name -> hopcopy.v1.ObjectFailure
-	38, // 33: hopcopy.v1.PassProgress.verification:type_name -> hopcopy.v1.VerifyScan
-	36, // 34: hopcopy.v1.DestinationTotals.needed:type_name -> hopcopy.v1.Volume
-	36, // 35: hopcopy.v1.DestinationTotals.unchanged:type_name -> hopcopy.v1.Volume
-	36, // 36: hopcopy.v1.DestinationTotals.verified:type_name -> hopcopy.v1.Volume
-	39, // 37: hopcopy.v1.DestinationTotals.omissions:type_name -> hopcopy.v1.Omissions
-	36, // 38: hopcopy.v1.DestinationTotals.reused:type_name -> hopcopy.v1.Volume
-	40, // 39: hopcopy.v1.DestinationTotals.listed_counts:type_name -> hopcopy.v1.ObjectCounts
-	40, // 40: hopcopy.v1.DestinationTotals.counts:type_name -> hopcopy.v1.ObjectCounts
-	26, // 41: hopcopy.v1.DestinationTotals.interrupted_counts:type_name -> hopcopy.v1.DestinationTotals.InterruptedCountsEntry
-	41, // 42: hopcopy.v1.DestinationTotals.written:type_name -> hopcopy.v1.WrittenObjects
-	41, // 43: hopcopy.v1.DestinationTotals.earlier_written:type_name -> hopcopy.v1.WrittenObjects
-	13, // 44: hopcopy.v1.DestinationTotals.finish:type_name -> hopcopy.v1.FinishScan
-	42, // 45: hopcopy.v1.FinishScan.task:type_name -> hopcopy.v1.FinishTask
-	43, // 46: hopcopy.v1.FinishScan.scan:type_name -> hopcopy.v1.Scan
-	31, // 47: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
-	2,  // 48: hopcopy.v1.GatewayRecord.status:type_name -> hopcopy.v1.GatewayStatus
-	16, // 49: hopcopy.v1.GatewayRecord.account:type_name -> hopcopy.v1.Account
-	44, // 50: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
-	45, // 51: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
-	15, // 52: hopcopy.v1.GatewayRecord.ring_position:type_name -> hopcopy.v1.RingPosition
-	46, // 53: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
-	17, // 54: hopcopy.v1.Account.vm_billing:type_name -> hopcopy.v1.VMBilling
-	47, // 55: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
-	28, // 56: hopcopy.v1.Mark.job:type_name -> hopcopy.v1.Job
-	29, // 57: hopcopy.v1.Mark.outcome:type_name -> hopcopy.v1.JobState
-	1,  // 58: hopcopy.v1.Mark.stop_cause:type_name -> hopcopy.v1.StopCause
-	27, // 59: hopcopy.v1.Mark.request_spec_hashes:type_name -> hopcopy.v1.Mark.RequestSpecHashesEntry
-	31, // 60: hopcopy.v1.Mark.destination_gateways:type_name -> hopcopy.v1.Peer
-	38, // 61: hopcopy.v1.Mark.verification:type_name -> hopcopy.v1.VerifyScan
-	40, // 62: hopcopy.v1.DestinationTotals.InterruptedCountsEntry.value:type_name -> hopcopy.v1.ObjectCounts
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	7,  // 0: hopcopy.v1.Record.job:type_name -> hopcopy.v1.JobRecord
+	12, // 1: hopcopy.v1.Record.progress:type_name -> hopcopy.v1.ProgressRecord
+	17, // 2: hopcopy.v1.Record.gateway:type_name -> hopcopy.v1.GatewayRecord
+	21, // 3: hopcopy.v1.Record.segment:type_name -> hopcopy.v1.SegmentRecord
+	22, // 4: hopcopy.v1.Record.mark:type_name -> hopcopy.v1.Mark
+	9,  // 5: hopcopy.v1.Record.control:type_name -> hopcopy.v1.ControlRecord
+	4,  // 6: hopcopy.v1.Record.batch:type_name -> hopcopy.v1.FinishedBatch
+	5,  // 7: hopcopy.v1.Record.details:type_name -> hopcopy.v1.FinishedDetails
+	23, // 8: hopcopy.v1.FinishedBatch.monthly_commitments:type_name -> hopcopy.v1.FinishedBatch.MonthlyCommitmentsEntry
+	24, // 9: hopcopy.v1.FinishedBatch.monthly_spend:type_name -> hopcopy.v1.FinishedBatch.MonthlySpendEntry
+	13, // 10: hopcopy.v1.FinishedBatch.tier_usages:type_name -> hopcopy.v1.TierUsage
+	7,  // 11: hopcopy.v1.FinishedJobs.records:type_name -> hopcopy.v1.JobRecord
+	33, // 12: hopcopy.v1.JobRecord.job:type_name -> hopcopy.v1.Job
+	0,  // 13: hopcopy.v1.JobRecord.phase:type_name -> hopcopy.v1.JobPhase
+	34, // 14: hopcopy.v1.JobRecord.outcome:type_name -> hopcopy.v1.JobState
+	1,  // 15: hopcopy.v1.JobRecord.stop_cause:type_name -> hopcopy.v1.StopCause
+	25, // 16: hopcopy.v1.JobRecord.request_spec_hashes:type_name -> hopcopy.v1.JobRecord.RequestSpecHashesEntry
+	35, // 17: hopcopy.v1.JobRecord.pass:type_name -> hopcopy.v1.Pass
+	36, // 18: hopcopy.v1.JobRecord.fenced_gateways:type_name -> hopcopy.v1.Peer
+	26, // 19: hopcopy.v1.JobRecord.store_identities:type_name -> hopcopy.v1.JobRecord.StoreIdentitiesEntry
+	37, // 20: hopcopy.v1.JobRecord.history:type_name -> hopcopy.v1.HistorySample
+	8,  // 21: hopcopy.v1.JobRecord.separation:type_name -> hopcopy.v1.Separation
+	34, // 22: hopcopy.v1.JobRecord.state_before_stop:type_name -> hopcopy.v1.JobState
+	11, // 23: hopcopy.v1.ControlRecord.links:type_name -> hopcopy.v1.LinkEstimate
+	27, // 24: hopcopy.v1.ControlRecord.target_vms:type_name -> hopcopy.v1.ControlRecord.TargetVmsEntry
+	10, // 25: hopcopy.v1.ControlRecord.link_rates:type_name -> hopcopy.v1.LinkRate
+	38, // 26: hopcopy.v1.LinkRate.link:type_name -> hopcopy.v1.Link
+	38, // 27: hopcopy.v1.LinkEstimate.link:type_name -> hopcopy.v1.Link
+	14, // 28: hopcopy.v1.ProgressRecord.pass:type_name -> hopcopy.v1.PassProgress
+	13, // 29: hopcopy.v1.ProgressRecord.tier_usage:type_name -> hopcopy.v1.TierUsage
+	14, // 30: hopcopy.v1.ProgressRecord.previous_pass:type_name -> hopcopy.v1.PassProgress
+	28, // 31: hopcopy.v1.TierUsage.pool_bytes:type_name -> hopcopy.v1.TierUsage.PoolBytesEntry
+	29, // 32: hopcopy.v1.TierUsage.link_discounts:type_name -> hopcopy.v1.TierUsage.LinkDiscountsEntry
+	30, // 33: hopcopy.v1.TierUsage.prior_pool_bytes:type_name -> hopcopy.v1.TierUsage.PriorPoolBytesEntry
+	39, // 34: hopcopy.v1.PassProgress.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	40, // 35: hopcopy.v1.PassProgress.listing_shards:type_name -> hopcopy.v1.ShardSet
+	41, // 36: hopcopy.v1.PassProgress.listed:type_name -> hopcopy.v1.Volume
+	15, // 37: hopcopy.v1.PassProgress.destinations:type_name -> hopcopy.v1.DestinationTotals
+	42, // 38: hopcopy.v1.PassProgress.failures:type_name -> hopcopy.v1.ObjectFailure
+	43, // 39: hopcopy.v1.PassProgress.verification:type_name -> hopcopy.v1.VerifyScan
+	41, // 40: hopcopy.v1.DestinationTotals.needed:type_name -> hopcopy.v1.Volume
+	41, // 41: hopcopy.v1.DestinationTotals.unchanged:type_name -> hopcopy.v1.Volume
+	41, // 42: hopcopy.v1.DestinationTotals.verified:type_name -> hopcopy.v1.Volume
+	44, // 43: hopcopy.v1.DestinationTotals.omissions:type_name -> hopcopy.v1.Omissions
+	41, // 44: hopcopy.v1.DestinationTotals.reused:type_name -> hopcopy.v1.Volume
+	45, // 45: hopcopy.v1.DestinationTotals.listed_counts:type_name -> hopcopy.v1.ObjectCounts
+	45, // 46: hopcopy.v1.DestinationTotals.counts:type_name -> hopcopy.v1.ObjectCounts
+	31, // 47: hopcopy.v1.DestinationTotals.interrupted_counts:type_name -> hopcopy.v1.DestinationTotals.InterruptedCountsEntry
+	46, // 48: hopcopy.v1.DestinationTotals.written:type_name -> hopcopy.v1.WrittenObjects
+	46, // 49: hopcopy.v1.DestinationTotals.earlier_written:type_name -> hopcopy.v1.WrittenObjects
+	16, // 50: hopcopy.v1.DestinationTotals.finish:type_name -> hopcopy.v1.FinishScan
+	47, // 51: hopcopy.v1.FinishScan.task:type_name -> hopcopy.v1.FinishTask
+	48, // 52: hopcopy.v1.FinishScan.scan:type_name -> hopcopy.v1.Scan
+	36, // 53: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
+	2,  // 54: hopcopy.v1.GatewayRecord.status:type_name -> hopcopy.v1.GatewayStatus
+	19, // 55: hopcopy.v1.GatewayRecord.account:type_name -> hopcopy.v1.Account
+	49, // 56: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
+	50, // 57: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
+	18, // 58: hopcopy.v1.GatewayRecord.ring_position:type_name -> hopcopy.v1.RingPosition
+	51, // 59: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
+	20, // 60: hopcopy.v1.Account.vm_billing:type_name -> hopcopy.v1.VMBilling
+	52, // 61: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
+	33, // 62: hopcopy.v1.Mark.job:type_name -> hopcopy.v1.Job
+	34, // 63: hopcopy.v1.Mark.outcome:type_name -> hopcopy.v1.JobState
+	1,  // 64: hopcopy.v1.Mark.stop_cause:type_name -> hopcopy.v1.StopCause
+	32, // 65: hopcopy.v1.Mark.request_spec_hashes:type_name -> hopcopy.v1.Mark.RequestSpecHashesEntry
+	36, // 66: hopcopy.v1.Mark.destination_gateways:type_name -> hopcopy.v1.Peer
+	43, // 67: hopcopy.v1.Mark.verification:type_name -> hopcopy.v1.VerifyScan
+	45, // 68: hopcopy.v1.DestinationTotals.InterruptedCountsEntry.value:type_name -> hopcopy.v1.ObjectCounts
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_wire_state_proto_init() }
@@ -2939,15 +3236,17 @@ func file_wire_state_proto_init() {
 		(*Record_Segment)(nil),
 		(*Record_Mark)(nil),
 		(*Record_Control)(nil),
+		(*Record_Batch)(nil),
+		(*Record_Details)(nil),
 	}
-	file_wire_state_proto_msgTypes[16].OneofWrappers = []any{}
+	file_wire_state_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_state_proto_rawDesc), len(file_wire_state_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   25,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,7 +33,7 @@ type JobPage struct {
 	search  string
 	// limit follows every job of the page.
 	limit jobPosition
-	// jobs is in submit order. It holds up to one job more than the page, which shows that another page follows.
+	// With a page size, jobs is in submit order, and holds one more job if another page follows.
 	jobs, probes []*Job
 }
 
@@ -62,9 +62,12 @@ func (p *JobPage) AddJobs(jobs ...*Job) {
 		switch {
 		case !p.isMatch(job):
 		case job.GetSpec().GetProbe() == nil:
-			index, _ := slices.BinarySearchFunc(p.jobs, job, CompareSubmitOrder)
+			size, index := int(p.request.GetPageSize()), len(p.jobs)
+			if size > 0 {
+				index, _ = slices.BinarySearchFunc(p.jobs, job, CompareSubmitOrder)
+			}
 			p.jobs = slices.Insert(p.jobs, index, job)
-			if size := int(p.request.GetPageSize()); size > 0 && len(p.jobs) > size+1 {
+			if size > 0 && len(p.jobs) > size+1 {
 				p.jobs = p.jobs[1:]
 			}
 		case p.ListsProbes():
@@ -104,7 +107,8 @@ func (p *JobPage) isMatch(job *Job) bool {
 	}
 	hasSearchText := func(text string) bool { return strings.Contains(strings.ToLower(text), p.search) }
 	isMatchingLocation := func(location *Location) bool {
-		return hasSearchText(location.GetRegion()) || hasSearchText(location.GetUrl())
+		return hasSearchText(location.GetRegion()) || hasSearchText(location.GetUrl()) ||
+			hasSearchText(location.GetPartner())
 	}
 	return hasSearchText(job.GetId()) || isMatchingLocation(job.GetSpec().GetSource()) ||
 		slices.ContainsFunc(job.GetSpec().GetDestinations(), isMatchingLocation)
@@ -112,6 +116,7 @@ func (p *JobPage) isMatch(job *Job) bool {
 
 // BuildResponse returns the page of the jobs that were added.
 func (p *JobPage) BuildResponse() *ListJobsResponse {
+	slices.SortFunc(p.jobs, CompareSubmitOrder)
 	response := &ListJobsResponse{Jobs: p.jobs, Probes: slices.SortedFunc(slices.Values(p.probes), CompareSubmitOrder)}
 	if p.hasNextPage() {
 		response.Jobs = p.jobs[1:]

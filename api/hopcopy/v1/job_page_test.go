@@ -29,6 +29,9 @@ func buildJobs() (jobs []*hopcopyv1.Job) {
 				Labels:       map[string]string{"parity": fmt.Sprint(index % 2)},
 			},
 		}
+		if index == 2 {
+			job.Spec.Destinations[0].Partner = "Ghent"
+		}
 		if index%3 == 0 {
 			job.State = stateRunning
 		}
@@ -47,6 +50,7 @@ func TestPagesHoldEachMatchingJobOnceInSubmitOrder(t *testing.T) {
 		"7":          {Search: "run7"},
 		"38":         {Search: "inbox3"},
 		"157":        {Labels: map[string]string{"parity": "1"}, States: []hopcopyv1.JobState{stateDone}},
+		"2":          {Search: "ghent"},
 		"":           {Search: "azure"},
 	} {
 		for request.PageSize = 0; request.PageSize <= 11; request.PageSize++ {

@@ -22,6 +22,11 @@ func inheritTierUsage(j *job) {
 	for _, other := range j.cluster.jobs {
 		openTiers(j).InheritUsage(other.progress.TierUsage)
 	}
+	for _, batch := range j.cluster.finished.table {
+		for _, usage := range batch.TierUsages {
+			openTiers(j).InheritUsage(usage)
+		}
+	}
 }
 
 // listPaidTimes returns, by region, the shortest time until one of the job's VMs starts a new billing increment.

@@ -3,6 +3,7 @@ package machine
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -48,6 +49,10 @@ func (c *Commands) SubmitJob(spec *hopcopyv1.JobSpec, requestID string) (string,
 			j.retryUnmarkedCommand()
 			return j.id, err
 		}
+	}
+	if summary := c.cluster.finished.table.FindRequest(requestID); summary != nil {
+		_, err := request.isRecordedIn(summary)
+		return summary.Job.Id, err
 	}
 	spec = proto.CloneOf(spec)
 	j, err := c.findUnfinishedJob(spec)
@@ -116,7 +121,7 @@ func (c *Commands) findUnfinishedJob(spec *hopcopyv1.JobSpec) (*job, error) {
 }
 
 func (c *Commands) createJob(spec *hopcopyv1.JobSpec) *job {
-	filterErr := ownership.CheckFilters(spec, c.cluster.iterateRecords)
+	filterErr := ownership.CheckFilters(spec, slices.Values(c.cluster.listRecordsWithPredecessors(spec)))
 	j := newJob(c.cluster, &wire.JobRecord{
 		JobKey: c.cluster.ids.generateBytes(jobKeySize),
 		Job: &hopcopyv1.Job{
@@ -273,18 +278,15 @@ func (c *Commands) ResumeJob(id string, maxCost *int64) error {
 // ResumeJobOnce is ResumeJob, except that a repeated requestID is not applied again, because it would undo the
 // commands that followed the first call.
 func (c *Commands) ResumeJobOnce(id string, maxCost *int64, requestID string) error {
-	j, err := c.cluster.lookupJob(id)
-	if err != nil {
-		return err
-	}
 	request := newSubmission(requestID, &hopcopyv1.JobSpec{MaxCostNanodollars: maxCost})
-	if isRepeat, err := request.isRecordedIn(j.record); isRepeat {
-		j.retryUnmarkedCommand()
+	if isRepeat, err := request.isRecordedIn(c.cluster.lookupRecord(id)); isRepeat {
+		c.cluster.retryUnmarkedCommand(id)
 		return err
 	}
 	if err := c.ResumeJob(id, maxCost); err != nil {
 		return err
 	}
+	j := c.cluster.jobsByID[id]
 	request.addToRecord(j.record)
 	j.markRecordChanged()
 	return nil
@@ -312,8 +314,8 @@ func (c *Commands) PauseJob(id string) error {
 
 // CancelJob ends a job and removes its staged data. Published objects remain.
 func (c *Commands) CancelJob(id string) error {
-	if j, exists := c.cluster.jobsByID[id]; exists && j.record.Outcome == stateCanceled {
-		j.retryUnmarkedCommand()
+	if c.cluster.lookupRecord(id).GetOutcome() == stateCanceled {
+		c.cluster.retryUnmarkedCommand(id)
 		return nil
 	}
 	j, err := c.cluster.lookupUnfinishedJob(id)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/finished"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/fleet"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/ledger"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/outage"
@@ -137,7 +138,11 @@ func buildAssignment(j *job, g *fleet.Gateway) *wire.Assignment {
 	assignment.WorkStoreUrl = j.cluster.config.WorkStoreURL
 	assignment.WorkStoreService = j.cluster.config.WorkStoreService
 	assignment.CheckStoreIdentity = j.cluster.config.ChecksStoreIdentity && !spec.DryRun
-	j.cluster.newOwnerRegistry().FillAssignment(j.record.Job, j.cluster.clock.Now().Add(-summaryRetention), assignment)
+	historyStart := j.cluster.clock.Now().Add(-finished.SummaryRetention)
+	if otherEnd := j.cluster.finished.otherEnd; otherEnd.After(historyStart) {
+		historyStart = otherEnd.Add(time.Second)
+	}
+	j.cluster.newOwnerRegistry().FillAssignment(j.record.Job, historyStart, assignment)
 	assignment.ExternalEndedJobIds = j.cluster.config.Rental.Coordinator.ExternalEndedJobIDs
 	return assignment
 }

@@ -28,9 +28,11 @@ func (t *jobTable) addJob(j *job) {
 	t.jobsByID[j.id] = j
 }
 
-func (t *jobTable) removeJob(j *job) {
-	t.jobs = slices.DeleteFunc(t.jobs, func(other *job) bool { return other == j })
-	delete(t.jobsByID, j.id)
+func (t *jobTable) removeJobs(jobs ...*job) {
+	for _, j := range jobs {
+		delete(t.jobsByID, j.id)
+	}
+	t.jobs = slices.DeleteFunc(t.jobs, func(j *job) bool { return t.jobsByID[j.id] == nil })
 }
 
 func (t *jobTable) iterateRecords(yield func(*wire.JobRecord) bool) {
@@ -38,6 +40,13 @@ func (t *jobTable) iterateRecords(yield func(*wire.JobRecord) bool) {
 		if !yield(j.record) {
 			return
 		}
+	}
+}
+
+// retryUnmarkedCommand applies to a job in the machine. The marks of all others are final.
+func (t *jobTable) retryUnmarkedCommand(id string) {
+	if j, exists := t.jobsByID[id]; exists {
+		j.retryUnmarkedCommand()
 	}
 }
 
@@ -68,23 +77,37 @@ func (t *jobTable) lookupGateway(id string) (ownedGateway, bool) {
 	return g, exists
 }
 
-func (t *jobTable) lookupJob(id string) (*job, error) {
-	j, exists := t.jobsByID[id]
-	if !exists {
-		return nil, fmt.Errorf("%w: %q", ErrNotFound, id)
+// lookupRecord returns the record of a job in the machine, or the summary of one that has left it, or nil.
+func (c *cluster) lookupRecord(id string) *wire.JobRecord {
+	if j, exists := c.jobsByID[id]; exists {
+		return j.record
 	}
-	return j, nil
+	return c.finished.table.FindJob(id)
 }
 
-func (t *jobTable) lookupUnfinishedJob(id string) (*job, error) {
-	j, err := t.lookupJob(id)
+func (c *cluster) lookupJob(id string) (*job, error) {
+	if j, exists := c.jobsByID[id]; exists {
+		return j, nil
+	}
+	if summary := c.finished.table.FindJob(id); summary != nil {
+		return nil, newFinishedError(summary)
+	}
+	return nil, fmt.Errorf("%w: %q", ErrNotFound, id)
+}
+
+func newFinishedError(record *wire.JobRecord) error {
+	return fmt.Errorf("%w: job %s is already %s", ErrConflict, record.Job.Id, record.Job.State.Name())
+}
+
+func (c *cluster) lookupUnfinishedJob(id string) (*job, error) {
+	j, err := c.lookupJob(id)
 	if err != nil {
 		return nil, err
 	}
 	if state := j.record.Job.State; state.IsTerminal() && j.isStopUnrecorded() {
 		return nil, fmt.Errorf("%w: job %s has ended, which the work store has not recorded yet", ErrConflict, id)
 	} else if state.IsTerminal() {
-		return nil, fmt.Errorf("%w: job %s is already %s", ErrConflict, id, state.Name())
+		return nil, newFinishedError(j.record)
 	}
 	return j, nil
 }

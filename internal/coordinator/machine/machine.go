@@ -53,6 +53,8 @@ type Config struct {
 	// TinyRangeBytes, if positive, streams every part in ranges of that size, a power of two. It is off because a
 	// streamed part cannot be retried. Turn it on to test streams with small objects. See journal/streamed-parts.md.
 	TinyRangeBytes units.Bytes
+	// FinishedBatchSize is the number of finished jobs that leave the machine together. Zero selects the default.
+	FinishedBatchSize int
 	Supervision
 }
 
@@ -74,6 +76,7 @@ type cluster struct {
 	provider      *providerView
 	monthlyBudget *spendcap.MonthlyBudget
 	requestPricer prepayment.Pricer
+	finished      finishedJobs
 	// clientName is set during a client's command.
 	clientName  string
 	isSuspended bool
@@ -81,7 +84,10 @@ type cluster struct {
 }
 
 func (c *cluster) newOwnerRegistry() ownership.Registry {
-	return ownership.Registry{Records: c.iterateRecords, ChecksStoreIdentity: c.config.ChecksStoreIdentity}
+	return ownership.Registry{
+		Records: c.iterateRecords, ChecksStoreIdentity: c.config.ChecksStoreIdentity,
+		EarlierEnds: c.finished.latestEnds, ListRecords: c.listRecordsWithPredecessors,
+	}
 }
 
 // Machine passes events to the jobs of one leadership term, and collects their effects.
@@ -101,6 +107,7 @@ func New(config Config, seed [32]byte, now time.Time) *Machine {
 		config:   config,
 		clock:    policy.NewClock(now),
 		terms:    funding.NewTerms(config.Profile, config.LeaseDuration).ApplyRental(config.Rental),
+		finished: finishedJobs{lastCollections: map[uint64]time.Time{}},
 		ids:      idGenerator{rand.NewChaCha8(seed)},
 	}
 	c.provider = &providerView{terms: c.terms, clock: c.clock, table: c.jobTable, output: &c.output}
@@ -135,6 +142,7 @@ func (m *Machine) SetSuspended(isSuspended bool) {
 
 // HandleTick makes the next Flush check all timeouts.
 func (m *Machine) HandleTick() {
+	collectExpiredBatch(m.cluster)
 	now := m.cluster.clock.Now()
 	for _, j := range m.cluster.jobs {
 		switch {
@@ -161,6 +169,8 @@ func (m *Machine) CountPendingWrites() int {
 
 // Flush makes all decisions that follow from the events so far, and returns their effects.
 func (m *Machine) Flush() Output {
+	batchFinishedJobs(m.cluster)
+	applyBatchCollections(m.cluster)
 	updateDemands(m.cluster)
 	refreshAllocations(m.cluster)
 	for _, j := range m.cluster.jobs {

@@ -4,6 +4,7 @@ import (
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/coordinator/consensus/replicated"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/finished"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/fleet"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/replan"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/storage"
@@ -31,6 +32,9 @@ type Output struct {
 	// Snapshots replace the status that clients see.
 	Snapshots     []Snapshot
 	RemovedJobIDs []string
+	// FinishedJobs, unless nil, replaces the table of the jobs that have left the machine. BatchedJobIDs have moved there.
+	FinishedJobs  *finished.Table
+	BatchedJobIDs []string
 	// Commitments update the committed spend of the jobs that have writes but no snapshot.
 	Commitments []Commitment
 	Events      []Event
@@ -66,6 +70,13 @@ type Snapshot struct {
 	// Job may then show less spend than clients have already seen.
 	IsProvisional bool
 	Commands      CommandStatus
+}
+
+// Jobs is the committed status of all retained jobs.
+type Jobs struct {
+	// Snapshots holds the jobs in the machine, in submit order.
+	Snapshots []Snapshot
+	Finished  finished.Table
 }
 
 // CommandStatus says which of a job's commands would survive a loss of the replicated state.

@@ -30,7 +30,7 @@ func newSubmission(requestID string, spec *hopcopyv1.JobSpec) submission {
 
 // isRecordedIn reports whether record has the request ID. It fails if the ID came with another spec.
 func (s submission) isRecordedIn(record *wire.JobRecord) (bool, error) {
-	if !slices.Contains(record.RequestIds, s.requestID) {
+	if !slices.Contains(record.GetRequestIds(), s.requestID) {
 		return false, nil
 	}
 	// A record of release c4617ce has no hashes.

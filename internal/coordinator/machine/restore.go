@@ -30,6 +30,8 @@ func (m *Machine) restoreRecord(j *job, record *wire.Record) error {
 	case record.GetJob().GetJob().GetSpec().GetSource() != nil:
 		storage.MigrateJobRecord(record.GetJob())
 		m.cluster.addJob(newJob(m.cluster, record.GetJob()))
+	case record.GetBatch() != nil:
+		m.cluster.restoreFinishedBatch(record.GetBatch())
 	case j == nil:
 		return errors.New("the job record is missing")
 	case record.GetControl() != nil:
@@ -58,15 +60,18 @@ func (m *Machine) restoreRecord(j *job, record *wire.Record) error {
 // FinishRestore compares the restored records with marks, the newest mark of each job in the work store.
 // A mark without a job spec stands for a corrupt file.
 func (m *Machine) FinishRestore(marks []*wire.Mark) {
+	dropBatchedJobs(m.cluster)
+	m.cluster.setFinishedTable(m.cluster.finished.table)
 	marksByJobID := map[string]*wire.Mark{}
 	for _, mark := range marks {
 		marksByJobID[mark.Job.Id] = mark
-		if m.cluster.jobsByID[mark.Job.Id] == nil && mark.Job.Spec != nil {
+		if m.cluster.jobsByID[mark.Job.Id] == nil && mark.Job.Spec != nil && !m.cluster.isRestoredInBatch(mark.Job.Id) {
 			m.cluster.addJob(newJob(m.cluster, &wire.JobRecord{
 				Job: &hopcopyv1.Job{Id: mark.Job.Id, Spec: mark.Job.Spec, Bill: &hopcopyv1.Bill{}},
 			}))
 		}
 	}
+	m.cluster.finished.restoredIDHashes = nil
 	for _, j := range m.cluster.jobs {
 		j.rollback.FinishRestore(j.progress.TopologyEpoch)
 		attributeRestoredSpend(j)

@@ -1,19 +1,15 @@
 package machine
 
 import (
+	"slices"
 	"time"
 
-	"github.com/hopcopy/hopcopy/internal/coordinator/machine/status"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/finished"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/storage"
+	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-const (
-	// detailRetention is how long a finished job keeps its work files, events and history.
-	detailRetention = 30 * 24 * time.Hour
-	// summaryRetention, at least 13 months, is how long it keeps its summary, its bill and its spend mark.
-	summaryRetention        = 397 * 24 * time.Hour
-	collectionRetryInterval = time.Hour
-)
+const collectionRetryInterval = time.Hour
 
 // Collection is the deletion of a finished job's work files.
 type Collection struct {
@@ -22,17 +18,31 @@ type Collection struct {
 	IsFinal bool
 }
 
-func collectIfExpired(j *job) {
-	view := j.record.Job
-	retention := detailRetention
-	if view.IsArchived {
-		retention = summaryRetention
+func (c *cluster) emitCollectionIfExpired(record *wire.JobRecord) (isEmitted bool) {
+	if !record.Job.State.IsTerminal() || c.clock.Now().Before(finished.ComputeExpiry(record)) {
+		return false
 	}
-	isExpired := view.State.IsTerminal() &&
-		j.cluster.clock.Since(status.GetActivityEnd(j.record, j.cluster.clock.Now())) >= retention
-	if isExpired && j.cluster.clock.Since(j.lastCollection) >= collectionRetryInterval {
+	c.output.Collections = append(c.output.Collections, Collection{JobID: record.Job.Id, IsFinal: record.Job.IsArchived})
+	return true
+}
+
+func collectIfExpired(j *job) {
+	if j.cluster.clock.Since(j.lastCollection) >= collectionRetryInterval && j.cluster.emitCollectionIfExpired(j.record) {
 		j.lastCollection = j.cluster.clock.Now()
-		j.cluster.output.Collections = append(j.cluster.output.Collections, Collection{JobID: j.id, IsFinal: view.IsArchived})
+	}
+}
+
+// collectExpiredBatch starts the collections of one batch at most.
+func collectExpiredBatch(c *cluster) {
+	for _, batch := range c.finished.table {
+		if c.clock.Now().UnixNano() >= batch.NextExpiryUnixNanos &&
+			c.clock.Since(c.finished.lastCollections[batch.Number]) >= collectionRetryInterval {
+			c.finished.lastCollections[batch.Number] = c.clock.Now()
+			for _, summary := range finished.ListSummaries(batch) {
+				c.emitCollectionIfExpired(summary)
+			}
+			return
+		}
 	}
 }
 
@@ -40,8 +50,9 @@ func collectIfExpired(j *job) {
 func (m *Machine) HandleCollection(collection Collection) {
 	switch j := m.cluster.jobsByID[collection.JobID]; {
 	case j == nil:
+		m.cluster.finished.collected = append(m.cluster.finished.collected, collection)
 	case collection.IsFinal:
-		m.cluster.removeJob(j)
+		m.cluster.removeJobs(j)
 		m.cluster.output.deletePrefix(storage.FormatJobPrefix(j.id))
 		m.cluster.output.RemovedJobIDs = append(m.cluster.output.RemovedJobIDs, j.id)
 	default:
@@ -51,4 +62,42 @@ func (m *Machine) HandleCollection(collection Collection) {
 		j.record.PendingNotifications = nil
 		j.markRecordChanged()
 	}
+}
+
+// applyBatchCollections rewrites each batch that has a job whose files have been deleted.
+func applyBatchCollections(c *cluster) {
+	if len(c.finished.collected) == 0 {
+		return
+	}
+	collections := map[*wire.FinishedBatch][]Collection{}
+	for _, collection := range c.finished.collected {
+		batch := c.finished.table.FindBatch(collection.JobID)
+		collections[batch] = append(collections[batch], collection)
+	}
+	c.finished.collected = nil
+	table := c.finished.table
+	for _, batch := range c.finished.table {
+		if len(collections[batch]) == 0 {
+			continue
+		}
+		summaries := slices.DeleteFunc(finished.ListSummaries(batch), func(summary *wire.JobRecord) bool {
+			job := summary.Job
+			job.IsArchived = job.IsArchived || slices.Contains(collections[batch], Collection{JobID: job.Id})
+			isRemoved := slices.Contains(collections[batch], Collection{JobID: job.Id, IsFinal: true})
+			if isRemoved {
+				c.output.RemovedJobIDs = append(c.output.RemovedJobIDs, job.Id)
+			}
+			return isRemoved
+		})
+		batch = finished.ReplaceSummaries(batch, summaries)
+		table = table.PutBatch(batch)
+		if len(summaries) > 0 {
+			c.output.putRecord(storage.FormatBatchKey(batch.Number), &wire.Record{Kind: &wire.Record_Batch{Batch: batch}})
+		} else {
+			c.output.deleteKey(storage.FormatDetailsKey(batch.Number))
+			c.output.deleteKey(storage.FormatBatchKey(batch.Number))
+			delete(c.finished.lastCollections, batch.Number)
+		}
+	}
+	c.setFinishedTable(table)
 }

@@ -62,11 +62,11 @@ func (m monitor) forwardToLeader(
 	return nil, connect.NewError(connect.CodeUnavailable, errors.New("no leader is reachable from this coordinator"))
 }
 
-func (m monitor) listSnapshots(ctx context.Context) ([]machine.Snapshot, error) {
+func (m monitor) listStatuses(ctx context.Context) (machine.Jobs, error) {
 	if err := m.member.ConfirmLeadership(ctx); err != nil {
-		return nil, err
+		return machine.Jobs{}, err
 	}
-	return m.service.ListSnapshots(ctx)
+	return m.service.ListStatuses(ctx)
 }
 
 func (m monitor) serveReadiness(writer http.ResponseWriter, _ *http.Request) {

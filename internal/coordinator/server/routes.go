@@ -62,7 +62,7 @@ func buildHandler(status monitor, tokens tokenService, routes []Route) http.Hand
 
 	path, handler = hopcopyv1connect.NewMonitorServiceHandler(status, apiOptions)
 	mux.Handle(path, requireReadAccess(tokens, handler))
-	mux.Handle("GET /metrics", requireReadAccess(tokens, metrics.NewHandler(status.listSnapshots)))
+	mux.Handle("GET /metrics", requireReadAccess(tokens, metrics.NewHandler(status.listStatuses)))
 	mux.Handle(web.Pattern, requireReadAccess(tokens, http.HandlerFunc(web.ServeAsset)))
 	mux.Handle("GET /{$}", requireReadAccess(tokens, redirectToPage(tokens)))
 	mux.Handle("/", requireReadAccess(tokens, http.NotFoundHandler()))

@@ -84,6 +84,16 @@ func ContainsLocation(outer, inner string) bool {
 // IsSameLocation reports whether a and b name one directory or prefix.
 func IsSameLocation(a, b string) bool { return ContainsLocation(a, b) && ContainsLocation(b, a) }
 
+// NormalizeLocation returns the same text for two locations that IsSameLocation equates. It omits an Azure account.
+func NormalizeLocation(location string) string {
+	if container, account, hasAccount := strings.Cut(getAuthority(location), "@"); hasAccount &&
+		ParseScheme(location) == SchemeAzure {
+		location = strings.Replace(location, container+"@"+account, container, 1)
+	}
+	location, _ = GetDirectory(location)
+	return strings.TrimSuffix(location, "/")
+}
+
 // CutLocation is ContainsLocation that also returns the prefix of inner's keys in outer.
 func CutLocation(outer, inner string) (prefix string, isInside bool) {
 	outerContainer, outerAccount, _ := strings.Cut(getAuthority(outer), "@")

@@ -13,15 +13,16 @@ import (
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// maxEndedJobCount bounds the size of an assignment.
-const maxEndedJobCount = 1024
-
 // Registry answers from the records of all jobs, which it does not modify.
 type Registry struct {
 	// Records is in submit order.
 	Records iter.Seq[*wire.JobRecord]
 	// ChecksStoreIdentity is set if equal URLs may name different stores, which gateways then tell apart.
 	ChecksStoreIdentity bool
+	// EarlierEnds continues Records backward with the jobs that it lacks.
+	EarlierEnds []JobEnd
+	// ListRecords returns Records and, in submit order with them, the other jobs that share a history key with spec.
+	ListRecords func(spec *hopcopyv1.JobSpec) []*wire.JobRecord
 }
 
 // An overlap is a destination of an unfinished job that is nested with one of another job.
@@ -89,7 +90,8 @@ func (r Registry) CheckDestinations(spec *hopcopyv1.JobSpec) error {
 }
 
 // FillAssignment tells a gateway of job which owner records are stale, which jobs cede a subdirectory to it, and
-// which jobs have written to its destinations. Records has all jobs that ended after historyStart.
+// which jobs have written to its destinations. Records and EarlierEnds have all jobs that ended after
+// historyStart.
 func (r Registry) FillAssignment(job *hopcopyv1.Job, historyStart time.Time, assignment *wire.Assignment) {
 	assignment.HistoryStartUnixSeconds = historyStart.Unix()
 	for _, other := range slices.Backward(slices.Collect(r.Records)) {
@@ -97,12 +99,12 @@ func (r Registry) FillAssignment(job *hopcopyv1.Job, historyStart time.Time, ass
 		case other.Job.Id == job.Id || other.Job.Spec.DryRun:
 		case mayOwnDestinations(other.Job):
 			assignment.UnfinishedJobIds = append(assignment.UnfinishedJobIds, other.Job.Id)
-		case len(assignment.EndedJobIds) < maxEndedJobCount || other.EndUnixNanos == 0:
-			assignment.EndedJobIds = append(assignment.EndedJobIds, other.Job.Id)
 		default:
-			endSeconds := time.Unix(0, other.EndUnixNanos).Unix() + 1
-			assignment.HistoryStartUnixSeconds = max(assignment.HistoryStartUnixSeconds, endSeconds)
+			addEndedJob(assignment, JobEnd{other.Job.Id, other.EndUnixNanos})
 		}
+	}
+	for _, end := range r.EarlierEnds {
+		addEndedJob(assignment, end)
 	}
 	for _, found := range r.listOverlaps(job.Spec) {
 		enclosing := &wire.EnclosingJob{JobId: found.owner.Job.Id, Pass: found.owner.Job.Pass, Prefix: found.prefix}
@@ -114,18 +116,19 @@ func (r Registry) FillAssignment(job *hopcopyv1.Job, historyStart time.Time, ass
 		}
 	}
 	if r.ChecksStoreIdentity {
+		records := r.ListRecords(job.Spec)
 		for _, destination := range job.Spec.Destinations {
-			assignment.RootHistories = append(assignment.RootHistories, r.buildRootHistory(destination))
+			assignment.RootHistories = append(assignment.RootHistories, buildRootHistory(destination, records))
 		}
 	}
 }
 
-func (r Registry) buildRootHistory(destination *hopcopyv1.Location) *wire.RootHistory {
+func buildRootHistory(destination *hopcopyv1.Location, records []*wire.JobRecord) *wire.RootHistory {
 	isDestination := func(location *hopcopyv1.Location) bool {
 		return location.Region == destination.Region && storeurl.IsSameLocation(location.Url, destination.Url)
 	}
 	history := &wire.RootHistory{}
-	for record := range r.Records {
+	for _, record := range records {
 		switch job := record.Job; {
 		case job.Spec.DryRun || !slices.ContainsFunc(job.Spec.Destinations, isDestination):
 		case job.State == hopcopyv1.JobState_JOB_STATE_DONE:

@@ -14,7 +14,7 @@ import (
 
 func TestAssignmentCoversEachEndedJobByIDOrByTime(t *testing.T) {
 	var records []*wire.JobRecord
-	for i := range int64(maxEndedJobCount + 2) {
+	for i := range int64(MaxEndedJobCount + 2) {
 		records = append(records, &wire.JobRecord{
 			EndUnixNanos: time.Unix(1000+i, 1).UnixNano(),
 			Job: &hopcopyv1.Job{
@@ -28,7 +28,7 @@ func TestAssignmentCoversEachEndedJobByIDOrByTime(t *testing.T) {
 	Registry{Records: slices.Values(records)}.FillAssignment(job, time.Unix(500, 0), assignment)
 
 	require.Equal(t, []string{"job-0"}, assignment.UnfinishedJobIds)
-	require.Len(t, assignment.EndedJobIds, maxEndedJobCount)
+	require.Len(t, assignment.EndedJobIds, MaxEndedJobCount)
 	require.NotContains(t, assignment.EndedJobIds, "job-1")
 	require.EqualValues(t, 1002, assignment.HistoryStartUnixSeconds)
 }

@@ -23,8 +23,10 @@ type MonthlyBudget struct {
 	Amount units.Money
 	// ExternalSpend is what jobs outside Caps have spent, by month.
 	ExternalSpend map[string]units.Money
-	Caps          iter.Seq[*Cap]
-	Clock         *policy.Clock
+	// FinishedCommitments sums ListMonthlyCommitments of the jobs that have left Caps.
+	FinishedCommitments map[string]units.Money
+	Caps                iter.Seq[*Cap]
+	Clock               *policy.Clock
 }
 
 // Cap is the bound on one job's spend.
@@ -218,6 +220,16 @@ func (c *Cap) computeCommitment(month string) units.Money {
 	return amount - c.sumSpendOutside(month)
 }
 
+// ListMonthlyCommitments returns what a finished job counts against the budget of its last month, and of later ones.
+func (c *Cap) ListMonthlyCommitments() map[string]units.Money {
+	month := c.getLatestMonth()
+	amounts := map[string]units.Money{month: c.computeCommitment(month)}
+	for month, amount := range c.record.Job.MonthlyCarriedNanodollars {
+		amounts[month] += units.Money(amount)
+	}
+	return amounts
+}
+
 // ComputeBudgetLimit returns the highest cap that the monthly budget allows the job.
 func (c *Cap) ComputeBudgetLimit() units.Money {
 	if c.budget.Amount == 0 || c.record.Job.State.IsTerminal() {
@@ -234,7 +246,7 @@ func (b *MonthlyBudget) ComputeAvailable() units.Money {
 
 // computeRemainder returns what the jobs leave of the budget of month, without the commitment of excluded.
 func (b *MonthlyBudget) computeRemainder(month string, excluded *Cap) units.Money {
-	remainder := b.Amount - b.ExternalSpend[month]
+	remainder := b.Amount - b.ExternalSpend[month] - b.FinishedCommitments[month]
 	for other := range b.Caps {
 		remainder -= units.Money(other.record.Job.MonthlyCarriedNanodollars[month])
 		if other != excluded {

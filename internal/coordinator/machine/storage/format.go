@@ -18,6 +18,11 @@ import (
 //	jobs/ID/2-progress
 //	jobs/ID/3-segments/PASS/INDEX
 //	jobs/ID/4-gateways/GATEWAY_ID
+//
+// A batch of finished jobs has two keys, of which a leader restores only the first:
+//
+//	jobs/!finished/NUMBER
+//	details/NUMBER
 const (
 	// KeyPrefix starts every key of a job.
 	KeyPrefix = "jobs/"
@@ -87,3 +92,9 @@ func FormatSegmentKey(jobID string, pass uint32, index uint64) string {
 func FormatGatewayKey(jobID, gatewayID string) string {
 	return FormatJobPrefix(jobID) + "4-gateways/" + gatewayID
 }
+
+// FormatBatchKey returns the key of a wire.FinishedBatch.
+func FormatBatchKey(number uint64) string { return fmt.Sprintf("%s!finished/%016x", KeyPrefix, number) }
+
+// FormatDetailsKey returns the key of a wire.FinishedDetails.
+func FormatDetailsKey(number uint64) string { return fmt.Sprintf("details/%016x", number) }

@@ -20,18 +20,18 @@ import (
 const collectTimeout = 8 * time.Second
 
 // ListFunc returns the status of all jobs, or an error if this coordinator is not the leader.
-type ListFunc func(context.Context) ([]machine.Snapshot, error)
+type ListFunc func(context.Context) (machine.Jobs, error)
 
 // NewHandler serves process metrics and, on the leader only, job metrics, so that sums count each job once.
-func NewHandler(listSnapshots ListFunc) http.Handler {
+func NewHandler(listStatuses ListFunc) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
-		collector{listSnapshots})
+		collector{listStatuses})
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 }
 
 type collector struct {
-	listSnapshots ListFunc
+	listStatuses ListFunc
 }
 
 // Describe sends nothing, because the set of metrics depends on leadership.
@@ -40,12 +40,12 @@ func (collector) Describe(chan<- *prometheus.Desc) {}
 func (c collector) Collect(output chan<- prometheus.Metric) {
 	ctx, cancel := context.WithTimeout(context.Background(), collectTimeout)
 	defer cancel()
-	snapshots, err := c.listSnapshots(ctx)
+	jobs, err := c.listStatuses(ctx)
 	root := emitter{output: output}
 	root.emitFlag("leader", "Whether this coordinator is the leader.", err == nil)
 	month := hopcopyv1.FormatMonth(time.Now())
-	var monthlySpend units.Money
-	for _, snapshot := range snapshots {
+	monthlySpend := jobs.Finished.SumSpend(month)
+	for _, snapshot := range jobs.Snapshots {
 		monthlySpend += units.Money(snapshot.Job.GetMonthlySpentNanodollars()[month])
 		if snapshot.Job.GetIsArchived() {
 			continue
