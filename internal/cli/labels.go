@@ -2,16 +2,14 @@ package cli
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"strings"
 
-	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
-	"github.com/hopcopy/hopcopy/internal/client"
 	jobspec "github.com/hopcopy/hopcopy/internal/job/spec"
-	"github.com/hopcopy/hopcopy/internal/localcloud"
 )
 
 const labelFilterUsage = "select the jobs that have the label `NAME=VALUE` (repeatable)"
@@ -35,14 +33,8 @@ func (o *globalOptions) fetchJobs(
 	command *cobra.Command,
 	labels map[string]string,
 ) (jobs, probes []*hopcopyv1.Job, err error) {
-	err = o.runWithClient(command, localcloud.PurposeInspect, func(cluster *client.Client) error {
-		response, err := cluster.ListJobs(command.Context(), connect.NewRequest(&hopcopyv1.ListJobsRequest{}))
-		if err == nil {
-			jobs = response.Msg.GetJobs()
-			probes = response.Msg.GetProbes()
-		}
-		return err
-	})
+	response, err := o.fetchJobPages(command, &hopcopyv1.ListJobsRequest{}, math.MaxInt)
+	jobs, probes = response.GetJobs(), response.GetProbes()
 	for _, probe := range probes {
 		probe.Spec.Labels = map[string]string{"command": "profile measure"}
 	}

@@ -55,7 +55,8 @@ func findAbortedJob(err error) *hopcopyv1.Job {
 func (c clusterConnection) explainInterruptedSubmit(ctx context.Context, isOwnJob func(*hopcopyv1.Job) bool) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), interruptedLookupTimeout)
 	defer cancel()
-	if response, err := c.ListJobs(ctx, connect.NewRequest(&hopcopyv1.ListJobsRequest{})); err == nil {
+	request := &hopcopyv1.ListJobsRequest{States: hopcopyv1.ListUnfinishedStates()}
+	if response, err := c.ListJobs(ctx, connect.NewRequest(request)); err == nil {
 		for _, job := range response.Msg.GetJobs() {
 			if isOwnJob(job) && !job.GetState().IsTerminal() {
 				return newInterruptedError(job)

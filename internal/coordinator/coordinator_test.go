@@ -39,6 +39,8 @@ type memoryTerm struct {
 }
 
 func (m *memoryTerm) LoadState(_ context.Context, prefix string, visit func(string, []byte) error) (err error) {
+	m.writeMutex.Lock()
+	defer m.writeMutex.Unlock()
 	for _, key := range slices.Sorted(maps.Keys(m.values)) {
 		if strings.HasPrefix(key, prefix) && m.values[key] != nil {
 			err = errors.Join(err, visit(key, m.values[key]))
@@ -57,7 +59,11 @@ func (m *memoryTerm) CommitWrites(_ context.Context, writes []replicated.Write) 
 	m.writeMutex.Lock()
 	defer m.writeMutex.Unlock()
 	for _, write := range writes {
-		m.values[write.Key] = write.Value
+		if write.IsPrefix {
+			maps.DeleteFunc(m.values, func(key string, _ []byte) bool { return strings.HasPrefix(key, write.Key) })
+		} else {
+			m.values[write.Key] = write.Value
+		}
 	}
 	return nil
 }

@@ -30,7 +30,8 @@ func (s *Session) EnableWork(ctx context.Context, isOwnJob func(*hopcopyv1.Job) 
 	}
 	defer lock.Close()
 	if !c.isPersistent() && !c.isLockHeld(workLock) {
-		response, err := s.ListJobs(ctx, connect.NewRequest(&hopcopyv1.ListJobsRequest{}))
+		request := &hopcopyv1.ListJobsRequest{States: hopcopyv1.ListUnfinishedStates()}
+		response, err := s.ListJobs(ctx, connect.NewRequest(request))
 		if err != nil {
 			return err
 		}

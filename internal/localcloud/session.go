@@ -164,8 +164,8 @@ func (s *Session) WaitForNotifications() (isDelivered bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), notificationTimeout)
 	defer cancel()
 	concurrent.PollUntil(ctx, releasePollInterval, func() bool {
-		response, err := s.ListJobs(ctx, connect.NewRequest(&hopcopyv1.ListJobsRequest{}))
-		isDelivered = err == nil && !slices.ContainsFunc(response.Msg.GetJobs(), (*hopcopyv1.Job).HasPendingNotification)
+		response, err := s.ListJobs(ctx, connect.NewRequest(&hopcopyv1.ListJobsRequest{HasPendingNotification: true}))
+		isDelivered = err == nil && len(response.Msg.GetJobs()) == 0
 		return isDelivered || err != nil
 	})
 	return isDelivered

@@ -3578,9 +3578,11 @@ type ListJobsRequest struct {
 	// A page holds the newest matching jobs, at most this many. Zero returns all.
 	PageSize int32 `protobuf:"varint,5,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	// The next_page_token of the previous page.
-	PageToken     string `protobuf:"bytes,6,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PageToken string `protobuf:"bytes,6,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// The webhook has yet to accept an event of the job.
+	HasPendingNotification bool `protobuf:"varint,7,opt,name=has_pending_notification,json=hasPendingNotification,proto3" json:"has_pending_notification,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ListJobsRequest) Reset() {
@@ -3653,6 +3655,13 @@ func (x *ListJobsRequest) GetPageToken() string {
 		return x.PageToken
 	}
 	return ""
+}
+
+func (x *ListJobsRequest) GetHasPendingNotification() bool {
+	if x != nil {
+		return x.HasPendingNotification
+	}
+	return false
 }
 
 type ListJobsResponse struct {
@@ -4356,7 +4365,7 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x15_max_cost_nanodollars\"g\n" +
 	"\x19RecordRequiredCostRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12:\n" +
-	"\x19required_cost_nanodollars\x18\x02 \x01(\x03R\x17requiredCostNanodollars\"\xc1\x02\n" +
+	"\x19required_cost_nanodollars\x18\x02 \x01(\x03R\x17requiredCostNanodollars\"\xfb\x02\n" +
 	"\x0fListJobsRequest\x12,\n" +
 	"\x06states\x18\x01 \x03(\x0e2\x14.hopcopy.v1.JobStateR\x06states\x120\n" +
 	"\x05since\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12\x16\n" +
@@ -4364,7 +4373,8 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x06labels\x18\x04 \x03(\v2'.hopcopy.v1.ListJobsRequest.LabelsEntryR\x06labels\x12\x1b\n" +
 	"\tpage_size\x18\x05 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x06 \x01(\tR\tpageToken\x1a9\n" +
+	"page_token\x18\x06 \x01(\tR\tpageToken\x128\n" +
+	"\x18has_pending_notification\x18\a \x01(\bR\x16hasPendingNotification\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x88\x01\n" +

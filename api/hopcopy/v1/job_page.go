@@ -27,7 +27,7 @@ func (p jobPosition) compare(other jobPosition) int {
 // CompareSubmitOrder orders jobs by submit time, and then by ID.
 func CompareSubmitOrder(a, b *Job) int { return a.getPosition().compare(b.getPosition()) }
 
-// A JobPage selects the jobs that answer a ListJobsRequest. It reads only their IDs, specs, states and submit times.
+// A JobPage selects the jobs that answer a ListJobsRequest.
 type JobPage struct {
 	request *ListJobsRequest
 	search  string
@@ -79,10 +79,12 @@ func (p *JobPage) AddJobs(jobs ...*Job) {
 // ListsProbes reports whether the page holds the matching link probes.
 func (p *JobPage) ListsProbes() bool { return p.request.GetPageToken() == "" }
 
-// MayAddFinished reports whether a finished job that was submitted from first to last could change the page.
+// MayAddFinished reports whether a finished job without pending notifications, which was submitted from first to
+// last, could change the page.
 func (p *JobPage) MayAddFinished(first, last time.Time) bool {
 	states := p.request.GetStates()
 	return (len(states) == 0 || slices.ContainsFunc(states, JobState.IsTerminal)) &&
+		!p.request.GetHasPendingNotification() &&
 		first.UnixNano() <= p.limit.submitUnixNanos && !p.precedesSince(last) &&
 		(!p.hasNextPage() || !last.Before(p.jobs[0].GetSubmitTime().AsTime()))
 }
@@ -97,6 +99,7 @@ func (p *JobPage) hasNextPage() bool {
 
 func (p *JobPage) isMatch(job *Job) bool {
 	if states := p.request.GetStates(); len(states) > 0 && !slices.Contains(states, job.GetState()) ||
+		p.request.GetHasPendingNotification() && !job.HasPendingNotification() ||
 		p.precedesSince(job.GetSubmitTime().AsTime()) || job.getPosition().compare(p.limit) >= 0 {
 		return false
 	}

@@ -19,6 +19,11 @@ func (x JobState) IsActive() bool {
 // IsUnfinished reports whether a job in the state is active or can be resumed.
 func (x JobState) IsUnfinished() bool { return x.IsActive() || x == JobState_JOB_STATE_PAUSED }
 
+// ListUnfinishedStates returns the states for which IsUnfinished holds.
+func ListUnfinishedStates() []JobState {
+	return []JobState{JobState_JOB_STATE_LISTING, JobState_JOB_STATE_RUNNING, JobState_JOB_STATE_PAUSED}
+}
+
 // IsTerminal reports whether a job in this state has ended and cannot be resumed.
 func (x JobState) IsTerminal() bool {
 	return x == JobState_JOB_STATE_DONE || x == JobState_JOB_STATE_FAILED || x == JobState_JOB_STATE_REFUSED ||

@@ -22,6 +22,7 @@ func TestConcurrentJobsStayWithinEachMonthsBudgetUnderFaults(t *testing.T) {
 			t.Parallel()
 			s := newSimulator(t, seed, buildProfile(nil))
 			s.MonthlyBudget = computeCap(size, 2.5)
+			s.FinishedBatchSize = int(seed % 3)
 			s.Now = time.Date(2027, time.January, 31, 23, 59, 0, 0, time.UTC).Add(s.DrawDuration(55 * time.Second))
 			s.ElectLeader()
 			bills := map[string]int64{}

@@ -112,6 +112,7 @@ func (c *Cluster) startCoordinator() {
 		Machine: machine.Config{
 			Profile: c.config.Profile, WorkStoreURL: c.config.WorkStoreURL, ChecksStoreIdentity: true,
 			TinyShardKeyCount: c.config.TinyShardKeyCount, TinyRangeBytes: c.config.TinyRangeBytes,
+			FinishedBatchSize: 1,
 		},
 	})
 	c.process, c.service = process, service

@@ -1,0 +1,91 @@
+package coordinator
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/wire"
+)
+
+// startWithFinishedJobs returns a leader that has rebuilt job-00 to job-19 from marks, and the statuses that it
+// published. Every fifth is a link probe.
+func startWithFinishedJobs(t *testing.T) (f *fixture, l *leader, statuses []*hopcopyv1.Job) {
+	f = newFixture(t)
+	f.config.Machine.FinishedBatchSize = 3
+	l, err := startLeader(t.Context(), f.config, f.term)
+	require.NoError(t, err)
+	t.Cleanup(l.shutDown)
+	f.leader.Store(l)
+	var marks []*wire.Mark
+	for index := range 20 {
+		job := &hopcopyv1.Job{
+			Id: fmt.Sprintf("job-%02d", index), State: hopcopyv1.JobState_JOB_STATE_DONE,
+			SubmitTime: timestamppb.New(time.Now().Add(time.Duration(index-100) * time.Minute)),
+			// The jobs end in another order than they were submitted.
+			ElapsedSeconds: float64(index * 7 % 10 * 60), Reason: fmt.Sprint("reason ", index),
+			Spec: &hopcopyv1.JobSpec{Source: &hopcopyv1.Location{Url: fmt.Sprint("/source/", index%2)}},
+		}
+		if index%5 == 0 {
+			job.Spec.Probe = &hopcopyv1.LinkProbe{}
+		}
+		marks = append(marks, &wire.Mark{Sequence: 1, Amount: int64(index), Outcome: job.State, Job: job})
+	}
+	l.machine.FinishRestore(marks)
+	require.NoError(t, l.commitEvents(l.handleTick))
+	for _, snapshot := range l.status.listJobs().Snapshots {
+		statuses = append(statuses, snapshot.Job)
+	}
+	require.Len(t, statuses, len(marks))
+	require.NoError(t, l.commitEvents(l.handleTick))
+	require.Len(t, l.status.listJobs().Snapshots, 5)
+	return f, l, statuses
+}
+
+func requireEqualJobs(t *testing.T, expected, actual []*hopcopyv1.Job) {
+	t.Helper()
+	require.True(t, slices.EqualFunc(expected, actual, func(a, b *hopcopyv1.Job) bool { return proto.Equal(a, b) }),
+		"expected %v\nactual %v", expected, actual)
+}
+
+func TestJobsThatLeftTheMachineKeepTheirStatus(t *testing.T) {
+	f, _, statuses := startWithFinishedJobs(t)
+	for _, expected := range statuses {
+		response, err := f.GetJob(t.Context(), connect.NewRequest(&hopcopyv1.GetJobRequest{Id: expected.Id}))
+		require.NoError(t, err)
+		overview, err := f.GetOverview(t.Context(), connect.NewRequest(&hopcopyv1.GetOverviewRequest{JobId: expected.Id}))
+		require.NoError(t, err)
+		requireEqualJobs(t, []*hopcopyv1.Job{expected, expected}, []*hopcopyv1.Job{response.Msg, overview.Msg.Job})
+	}
+	_, err := f.GetJob(t.Context(), connect.NewRequest(&hopcopyv1.GetJobRequest{Id: "job-20"}))
+	require.Equal(t, connect.CodeNotFound, connect.CodeOf(err))
+}
+
+func TestPagesMergeTheMachinesJobsWithTheBatches(t *testing.T) {
+	f, _, statuses := startWithFinishedJobs(t)
+	for _, request := range []*hopcopyv1.ListJobsRequest{
+		{}, {Search: "source/1"}, {Since: statuses[7].SubmitTime}, {States: hopcopyv1.ListUnfinishedStates()},
+	} {
+		for request.PageSize = 0; request.PageSize < 8; request.PageSize++ {
+			for isFirst := true; isFirst || request.PageToken != ""; isFirst = false {
+				page, err := hopcopyv1.NewJobPage(request)
+				require.NoError(t, err)
+				page.AddJobs(statuses...)
+				expected := page.BuildResponse()
+				response, err := f.ListJobs(t.Context(), connect.NewRequest(request))
+				require.NoError(t, err)
+				requireEqualJobs(t, expected.Jobs, response.Msg.Jobs)
+				requireEqualJobs(t, expected.Probes, response.Msg.Probes)
+				require.Equal(t, expected.NextPageToken, response.Msg.NextPageToken)
+				request.PageToken = expected.NextPageToken
+			}
+		}
+	}
+}
