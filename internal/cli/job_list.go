@@ -43,9 +43,18 @@ func newJobListCommand(options *globalOptions) *cobra.Command {
 		request.States = append(request.States, states...)
 		return err
 	})
-	since := flags.String("since", "", "select the jobs submitted from this `date` (YYYY-MM-DD, in UTC) or RFC 3339 time on")
+	since := flags.String(
+		"since",
+		"",
+		"select the jobs submitted from this `date` (YYYY-MM-DD, in UTC) or RFC 3339 time on",
+	)
 	flags.StringVar(&request.Search, "search", "", "select the jobs whose ID, locations or partners contain `text`")
-	flags.StringVar(&request.PageToken, "page-token", "", "continue with the older jobs, from the `token` that --limit printed")
+	flags.StringVar(
+		&request.PageToken,
+		"page-token",
+		"",
+		"continue with the older jobs, from the `token` that --limit printed",
+	)
 	limit := 0
 	flags.Func("limit", "list only the newest `N` of the selected jobs", func(text string) (err error) {
 		if limit, err = strconv.Atoi(text); err != nil || limit < 1 {

@@ -138,7 +138,8 @@ func (s *Session) CheckBudget(configuredBudget units.Money) error {
 
 // CheckProfile fails if the profile or the prices file that options name has changed since the cluster started.
 func (s *Session) CheckProfile(options Options) error {
-	if options.ProfileDirectory == "" && options.PricesPath == "" || s.settings.ProfileDigest == "" {
+	if options.ProfileDirectory == "" && options.PricesPath == "" || s.settings.ProfileDigest == "" ||
+		s.settings.InputDigest != "" && s.settings.InputDigest == computeInputDigest(options) {
 		return nil
 	}
 	network, _, err := s.cluster.LoadProfile(options)

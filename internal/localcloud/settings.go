@@ -79,6 +79,8 @@ type settings struct {
 	WorkStoreService string `json:"work_store_service,omitempty"`
 	// ProfileDigest identifies the profile, with its prices, of the last start. It is empty if that is not known.
 	ProfileDigest string `json:"profile_digest,omitempty"`
+	// InputDigest is that of the files from which ProfileDigest was computed, and saves parsing them again.
+	InputDigest string `json:"input_digest,omitempty"`
 }
 
 // Cluster is the local cluster of one state directory, running or not.
@@ -181,15 +183,14 @@ func (c Cluster) loadProfile(options Options, overlayPrices func(*profile.Profil
 	if err != nil {
 		return nil, 0, err
 	}
-	network := profile.Builtin()
+	var network *profile.Profile
 	merged := options.mergeOnto(stored.Options)
-	if !merged.IsRealistic {
-		network = network.StripDelays()
-	}
 	if options.ProfileDirectory != "" || stored.ProfileDirectory != "" {
 		if network, err = profile.Load(cmp.Or(options.ProfileDirectory, c.joinPath("profile"))); err != nil {
 			return nil, 0, fmt.Errorf("%w: %w", ErrInvalidOptions, err)
 		}
+	} else if network = profile.Builtin(); !merged.IsRealistic {
+		network = network.StripDelays()
 	}
 	if merged.PricesPath != "" {
 		if network, err = overlayPrices(network, cmp.Or(options.PricesPath, c.joinPath(pricesFileName))); err != nil {
@@ -209,6 +210,38 @@ func computeProfileDigest(network *profile.Profile) (string, error) {
 	}
 	encoded, err := json.Marshal(files) // It sorts the names.
 	return fmt.Sprintf("%x", sha256.Sum256(encoded)), err
+}
+
+// computeInputDigest identifies the content of the profile and prices files that options name.
+// It returns "" if one cannot be read.
+func computeInputDigest(options Options) string {
+	var paths []string
+	if options.ProfileDirectory != "" {
+		entries, err := os.ReadDir(options.ProfileDirectory)
+		if err != nil {
+			return ""
+		}
+		for _, entry := range entries {
+			if filepath.Ext(entry.Name()) == ".csv" {
+				paths = append(paths, filepath.Join(options.ProfileDirectory, entry.Name()))
+			}
+		}
+	}
+	if options.PricesPath != "" {
+		paths = append(paths, options.PricesPath)
+	}
+	hash := sha256.New()
+	for _, path := range paths {
+		if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() { // A pipe can be read only once.
+			return ""
+		}
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return ""
+		}
+		fmt.Fprintf(hash, "%q %x\n", path, sha256.Sum256(content))
+	}
+	return fmt.Sprintf("%x", hash.Sum(nil))
 }
 
 // writeSettings prepares the state directory for a start from stopped.
@@ -232,6 +265,7 @@ func (c Cluster) writeSettings(stored settings, options Options) error {
 		return err
 	}
 	updated.WorkStoreService = service
+	updated.InputDigest = computeInputDigest(options)
 	if err := c.copyInputFiles(options); err != nil {
 		return err
 	}

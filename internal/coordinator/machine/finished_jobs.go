@@ -88,7 +88,10 @@ func batchFinishedJobs(c *cluster) {
 	if len(leaving) < 2*size {
 		return
 	}
-	slices.SortStableFunc(leaving, func(a, b *job) int { return cmp.Compare(a.record.EndUnixNanos, b.record.EndUnixNanos) })
+	slices.SortStableFunc(
+		leaving,
+		func(a, b *job) int { return cmp.Compare(a.record.EndUnixNanos, b.record.EndUnixNanos) },
+	)
 	leaving = leaving[:size*min(len(leaving)/size-1, maxFlushBatchCount)]
 	table := c.finished.table
 	for jobs := range slices.Chunk(leaving, size) {

@@ -151,5 +151,8 @@ func TestBatchedJobsExpire(t *testing.T) {
 	require.ErrorIs(t, s.Machine.PauseJob(secondID), machine.ErrConflict)
 	skipDays(10)
 	require.Empty(t, s.Marks)
-	require.Empty(t, slices.DeleteFunc(slices.Collect(maps.Keys(s.Records)), func(key string) bool { return key == "barrier" }))
+	require.Empty(
+		t,
+		slices.DeleteFunc(slices.Collect(maps.Keys(s.Records)), func(key string) bool { return key == "barrier" }),
+	)
 }

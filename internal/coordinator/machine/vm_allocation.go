@@ -232,7 +232,8 @@ func computeProviderVMLimits(j *job) (limits map[string]int) {
 		endpointCounts[quotas[region].Provider]++
 	}
 	for region, quota := range quotas {
-		if count, hasQuota := getAllocation(j).CountAccountLimit(region); hasQuota {
+		if _, isKnown := limits[quota.Provider]; quota.ProviderMaxVMs > 0 && !isKnown {
+			count, _ := getAllocation(j).CountAccountLimit(region)
 			if limits == nil {
 				limits = map[string]int{}
 			}

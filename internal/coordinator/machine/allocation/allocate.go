@@ -10,7 +10,7 @@ import (
 
 // An allocator holds the state of one call of AllocateVMs.
 type allocator struct {
-	pools poolTable
+	pools *poolTable
 	// running and queued are ordered by priority, and then like the demands.
 	running, queued []*Allocation
 	// yielding holds the running jobs that can restart, in the order in which they give way.

@@ -28,13 +28,13 @@ type Verdict struct {
 	ShortRegion string
 }
 
-// Allocation is one job's part of the quotas. It is immutable once AllocateVMs has returned.
+// Allocation is one job's part of the quotas. The allocations of one call are not safe for concurrent use.
 type Allocation struct {
 	Verdict
 
 	demand     *Demand
 	queueIndex int
-	pools      poolTable
+	pools      *poolTable
 	claims     map[*pool]*claim
 	// minimum holds the needs of the endpoints of a job that is not running.
 	minimum []need
@@ -71,7 +71,10 @@ func (a *Allocation) countAvailable(p *pool) int {
 
 // CountLimit returns the VMs of region that the job may plan for. Other jobs will release them.
 func (a *Allocation) CountLimit(region string) int {
-	return a.pools.getPools(region).region.countLimit(a)
+	if pools, exists := a.pools.regions[region]; exists {
+		return pools.region.countLimit(a)
+	}
+	return a.pools.quotas[region].MaxVMs
 }
 
 // CountAvailable returns the VMs of region that the job may hold now.
@@ -96,7 +99,7 @@ func (a *Allocation) CountAccountStarts(region string) (count int, hasQuota bool
 	}
 	count = a.countAvailable(p)
 	for heldRegion, heldCount := range a.demand.Held {
-		if a.pools[heldRegion].provider == p {
+		if a.pools.getPools(heldRegion).provider == p {
 			count -= heldCount
 		}
 	}

@@ -67,26 +67,28 @@ func (p *pool) setAside(c *claim, count int) {
 // regionPools are the pools from which a VM of one region is taken. provider is nil without an account-wide quota.
 type regionPools struct{ region, provider *pool }
 
-// A poolTable is keyed by region.
-type poolTable map[string]regionPools
-
-func newPoolTable(quotas Quotas) poolTable {
-	table := make(poolTable, len(quotas))
-	providers := map[string]*pool{}
-	for name, quota := range quotas {
-		if quota.ProviderMaxVMs > 0 && providers[quota.Provider] == nil {
-			providers[quota.Provider] = &pool{quota: quota.ProviderMaxVMs, freeCount: quota.ProviderMaxVMs}
-		}
-		table[name] = regionPools{&pool{quota: quota.MaxVMs, freeCount: quota.MaxVMs}, providers[quota.Provider]}
-	}
-	return table
+// A poolTable creates each pool at its first use, because most regions have no job.
+type poolTable struct {
+	quotas    Quotas
+	regions   map[string]regionPools
+	providers map[string]*pool
 }
 
-func (t poolTable) getPools(region string) regionPools {
-	if pools, exists := t[region]; exists {
-		return pools
+func newPoolTable(quotas Quotas) *poolTable {
+	return &poolTable{quotas: quotas, regions: map[string]regionPools{}, providers: map[string]*pool{}}
+}
+
+func (t *poolTable) getPools(region string) regionPools {
+	pools, exists := t.regions[region]
+	if !exists {
+		quota := t.quotas[region]
+		if quota.ProviderMaxVMs > 0 && t.providers[quota.Provider] == nil {
+			t.providers[quota.Provider] = &pool{quota: quota.ProviderMaxVMs, freeCount: quota.ProviderMaxVMs}
+		}
+		pools = regionPools{&pool{quota: quota.MaxVMs, freeCount: quota.MaxVMs}, t.providers[quota.Provider]}
+		t.regions[region] = pools
 	}
-	return regionPools{region: &pool{}}
+	return pools
 }
 
 // A need is a number of VMs from one pool. region is the first that they are for.
@@ -97,7 +99,7 @@ type need struct {
 }
 
 // addNeed returns needs plus count VMs of region.
-func (t poolTable) addNeed(needs []need, region string, count int) []need {
+func (t *poolTable) addNeed(needs []need, region string, count int) []need {
 	pools := t.getPools(region)
 nextPool:
 	for _, p := range [...]*pool{pools.region, pools.provider} {
@@ -115,7 +117,7 @@ nextPool:
 }
 
 // listNeeds returns the needs of one VM in each of regions.
-func (t poolTable) listNeeds(regions ...string) []need {
+func (t *poolTable) listNeeds(regions ...string) []need {
 	needs := make([]need, 0, len(regions))
 	for _, region := range regions {
 		needs = t.addNeed(needs, region, 1)
@@ -124,7 +126,7 @@ func (t poolTable) listNeeds(regions ...string) []need {
 }
 
 // sumNeeds returns the needs of counts, in no particular order.
-func (t poolTable) sumNeeds(counts map[string]int) (needs []need) {
+func (t *poolTable) sumNeeds(counts map[string]int) (needs []need) {
 	for region, count := range counts {
 		needs = t.addNeed(needs, region, count)
 	}
