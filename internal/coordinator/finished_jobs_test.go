@@ -15,9 +15,9 @@ import (
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// startWithFinishedJobs returns a leader that has rebuilt job-00 to job-19 from marks, and the statuses that it
+// startWithFinishedJobs returns a coordinator that has rebuilt job-00 to job-19 from marks, and the statuses that it
 // published. Every fifth is a link probe.
-func startWithFinishedJobs(t *testing.T) (f *fixture, l *leader, statuses []*hopcopyv1.Job) {
+func startWithFinishedJobs(t *testing.T) (f *fixture, statuses []*hopcopyv1.Job) {
 	f = newFixture(t)
 	f.config.Machine.FinishedBatchSize = 3
 	l, err := startLeader(t.Context(), f.config, f.term)
@@ -46,7 +46,7 @@ func startWithFinishedJobs(t *testing.T) (f *fixture, l *leader, statuses []*hop
 	require.Len(t, statuses, len(marks))
 	require.NoError(t, l.commitEvents(l.handleTick))
 	require.Len(t, l.status.listJobs().Snapshots, 5)
-	return f, l, statuses
+	return f, statuses
 }
 
 func requireEqualJobs(t *testing.T, expected, actual []*hopcopyv1.Job) {
@@ -56,7 +56,7 @@ func requireEqualJobs(t *testing.T, expected, actual []*hopcopyv1.Job) {
 }
 
 func TestJobsThatLeftTheMachineKeepTheirStatus(t *testing.T) {
-	f, _, statuses := startWithFinishedJobs(t)
+	f, statuses := startWithFinishedJobs(t)
 	for _, expected := range statuses {
 		response, err := f.GetJob(t.Context(), connect.NewRequest(&hopcopyv1.GetJobRequest{Id: expected.Id}))
 		require.NoError(t, err)
@@ -69,7 +69,7 @@ func TestJobsThatLeftTheMachineKeepTheirStatus(t *testing.T) {
 }
 
 func TestPagesMergeTheMachinesJobsWithTheBatches(t *testing.T) {
-	f, _, statuses := startWithFinishedJobs(t)
+	f, statuses := startWithFinishedJobs(t)
 	for _, request := range []*hopcopyv1.ListJobsRequest{
 		{}, {Search: "source/1"}, {Since: statuses[7].SubmitTime}, {States: hopcopyv1.ListUnfinishedStates()},
 	} {

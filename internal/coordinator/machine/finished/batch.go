@@ -21,7 +21,7 @@ import (
 const (
 	// detailRetention is how long a finished job keeps its work files, events and history.
 	detailRetention = 30 * 24 * time.Hour
-	// SummaryRetention, at least 13 months, is how long it keeps its summary, its bill and its spend mark.
+	// SummaryRetention is how long it keeps its summary, its bill and its spend mark: at least 13 months.
 	SummaryRetention = 397 * 24 * time.Hour
 )
 
