@@ -220,7 +220,7 @@ func submitAndWait(
 	_, err := jobspec.CheckStores(ctx, spec, "", func(*hopcopyv1.Location) bool { return true })
 	require.NoError(t, err)
 	job, err := cluster.CallJobAPI(ctx, started, (*coordinator.Coordinator).SubmitJob,
-		&hopcopyv1.SubmitJobRequest{Spec: spec, RequestId: "request"})
+		&hopcopyv1.SubmitJobRequest{Spec: spec, RequestId: fmt.Sprint(rand.Uint64())})
 	for err == nil && job.GetState().IsActive() {
 		job, err = cluster.CallJobAPI(ctx, started, (*coordinator.Coordinator).GetJob,
 			&hopcopyv1.GetJobRequest{Id: job.GetId(), WaitSeconds: 1})

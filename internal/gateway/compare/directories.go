@@ -2,13 +2,9 @@ package compare
 
 import (
 	"context"
-	"fmt"
 	"iter"
-	"strings"
 
 	"github.com/hopcopy/hopcopy/internal/gateway/split"
-	"github.com/hopcopy/hopcopy/internal/job/manifest"
-	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/job/selection"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
@@ -35,28 +31,4 @@ func listDirectories(ctx context.Context, target store.Store, directories select
 			}
 		}
 	}
-}
-
-// checkOwnersAbove checks the job records that a scan from startAfter does not list.
-func (b *pageBuilder) checkOwnersAbove(ctx context.Context, startAfter string) error {
-	if err := b.checkAncestorOwners(ctx, startAfter); err != nil {
-		return err
-	}
-	isChecked := map[string]bool{"": true}
-	for _, prefix := range b.policy.Directories {
-		parent := manifest.GetParentPrefix(prefix)
-		if isChecked[parent] {
-			continue
-		}
-		isChecked[parent] = true
-		if err := b.checkAncestorOwners(ctx, parent+receipt.OwnerPath); err != nil {
-			return err
-		}
-		for _, ceded := range b.page.CededPrefixes {
-			if strings.HasPrefix(prefix, string(ceded)) {
-				return fmt.Errorf("%w: it writes to %q, which contains the directory %q", receipt.ErrOwned, ceded, prefix)
-			}
-		}
-	}
-	return nil
 }

@@ -2,11 +2,16 @@ package compare
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -82,32 +87,46 @@ func getCurrentSourceVersion(stored *receipt.Receipt) store.Version {
 	return stored.SourceVersion
 }
 
-// checkAncestorOwners checks the job records that precede a scan, of the directories in which it starts.
-func (b *pageBuilder) checkAncestorOwners(ctx context.Context, startAfter string) error {
+// checkOwnersAbove checks the job records that a scan from startAfter does not list: those of the directories in which it
+// starts, and of the directories above the job's.
+func (b *pageBuilder) checkOwnersAbove(ctx context.Context, startAfter string) error {
+	// The value is true if the directory contains one of the job's.
+	isAbove := map[string]bool{}
 	for end, character := range []byte(startAfter) {
-		key := startAfter[:end+1] + receipt.OwnerPath
-		if character != '/' || startAfter[:end+1]+store.MetadataDirectory > startAfter {
-			continue
+		if character == '/' && startAfter[:end+1]+store.MetadataDirectory <= startAfter {
+			isAbove[startAfter[:end+1]] = false
 		}
-		markerKey := startAfter[:end+1] + receipt.MarkerPath
-		if copied, err := b.LookupReceipts(ctx, []string{markerKey}); err != nil {
-			return err
-		} else if copied[0].Key == "" {
-			if err := b.checkNestedFilter(ctx, markerKey); err != nil {
-				return err
-			}
+	}
+	for _, directory := range b.policy.Directories {
+		for prefix := manifest.GetParentPrefix(directory); prefix != ""; prefix = manifest.GetParentPrefix(prefix) {
+			isAbove[prefix] = true
 		}
-		object, err := b.destination.Stat(ctx, key)
-		if isObjectFailure(err) {
-			continue
-		} else if err != nil {
+	}
+	for _, prefix := range slices.Sorted(maps.Keys(isAbove)) {
+		cededCount := len(b.page.CededPrefixes)
+		if err := b.checkJobRecords(ctx, prefix); err != nil {
 			return err
-		}
-		if err := b.checkNestedOwner(ctx, &object); err != nil {
-			return err
+		} else if isAbove[prefix] && len(b.page.CededPrefixes) > cededCount {
+			return fmt.Errorf("%w: it writes to %q, which contains a directory of this job", receipt.ErrOwned, prefix)
 		}
 	}
 	return nil
+}
+
+// checkJobRecords checks the marker and the owner record of the subdirectory at prefix.
+func (b *pageBuilder) checkJobRecords(ctx context.Context, prefix string) error {
+	if filterErr := b.checkNestedFilter(ctx, prefix+receipt.MarkerPath); filterErr != nil {
+		if copied, err := b.LookupReceipts(ctx, []string{prefix + receipt.MarkerPath}); err != nil || copied[0].Key == "" {
+			return cmp.Or(err, filterErr)
+		}
+	}
+	object, err := b.destination.Stat(ctx, prefix+receipt.OwnerPath)
+	if isObjectFailure(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return b.checkNestedOwner(ctx, &object)
 }
 
 // checkNestedFilter applies Policy.CheckNestedFilter if key, which was not copied as data, is a nested job record.

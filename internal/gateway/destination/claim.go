@@ -28,6 +28,8 @@ import (
 type claimant struct {
 	config Config
 	origin receipt.Origin
+	// confirmedClaim is the record for which confirmRangeClaim has last succeeded. Only openWriter uses it.
+	confirmedClaim *receipt.Owner
 }
 
 // isStale reports whether owner is of another job of this cluster that has ended. A recent job that the assignment lacks

@@ -157,23 +157,29 @@ func (c *claimant) writeRangeClaim(
 	return err
 }
 
-// confirmRangeClaim makes the job's record exclude other jobs. Each listing repeats it, because the gateway that wrote
-// the record may have stopped.
+// confirmRangeClaim makes the job's record exclude other jobs. Each gateway repeats it before it lists, because the
+// one that wrote the record may have stopped.
 func (c *claimant) confirmRangeClaim(
 	ctx context.Context,
 	target store.Store,
 	writer store.Writer,
 	own *receipt.Owner,
 ) error {
+	if last := c.confirmedClaim; last != nil && last.Pass == own.Pass && last.ClaimTime.Equal(own.ClaimTime) {
+		return nil
+	}
 	fenced := store.FenceMetadata(target, writer)
 	hadCloser, err := c.admitClaim(ctx, target, fenced)
 	if err == nil {
 		err = c.shareRoot(ctx, target, writer, own, hadCloser)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		err = c.confirmClaim(ctx, target, fenced, own, true)
 	}
-	return c.confirmClaim(ctx, target, fenced, own, true)
+	if err == nil {
+		c.confirmedClaim = own
+	}
+	return err
 }
 
 // shareRoot gives the root a shared record that no earlier request can delete.

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"sort"
@@ -75,10 +76,13 @@ func findFirstMergedRun(runs []run) int {
 // planMerge returns the plan for inputs, between which t has only runs of excludedJobIDs.
 func (t *Table) planMerge(ctx context.Context, inputs []run, excludedJobIDs []string, sliceKeyCount int64,
 ) (*wire.CompactionPlan, error) {
+	jobIDs := map[string]bool{}
 	for _, input := range inputs {
-		if err := t.ensureDelivery(ctx, input.parseJobID()); err != nil {
-			return nil, err
-		}
+		jobIDs[input.parseJobID()] = true
+	}
+	streamed := pipeline.StreamSlice(slices.Sorted(maps.Keys(jobIDs)))
+	if err := pipeline.RunEach(ctx, streamed, compactWriteConcurrency, t.ensureDelivery); err != nil {
+		return nil, err
 	}
 	oldest, newest := inputs[0], inputs[len(inputs)-1]
 	startUnixNanos, generation, err := newest.parseName()
@@ -128,8 +132,8 @@ func (t *Table) CompactSlice(ctx context.Context, plan *wire.CompactionPlan, sli
 	return fileCount.Load(), err
 }
 
-// FinishCompaction replaces the inputs of plan, whose slices have all ended, by its output. It deletes them, oldest
-// first, only if that is complete.
+// FinishCompaction replaces the inputs of plan, whose slices have all ended, by its output. It deletes them, the
+// newest last, only if that is complete.
 func (t *Table) FinishCompaction(ctx context.Context, plan *wire.CompactionPlan) error {
 	if plan.GetFailure() != "" {
 		return errors.New(plan.GetFailure())
@@ -153,12 +157,21 @@ func (t *Table) FinishCompaction(ctx context.Context, plan *wire.CompactionPlan)
 	)
 	t.runs = slices.SortedFunc(slices.Values(append(kept, output.runs...)),
 		func(a, b run) int { return strings.Compare(a.directory+"/", b.directory+"/") })
-	for _, input := range inputs {
+	deleteRun := func(ctx context.Context, input run) error {
 		if err := t.destination.DeleteMetadata(ctx, input.directory); err != nil {
 			return fmt.Errorf("delete compacted run %s: %w", input.directory, err)
 		}
+		return nil
 	}
-	return nil
+	unorderedCount := max(len(inputs)-1, 0)
+	if plan.GetExpiryUnixNanos() != 0 { // The output lacks tombstones, so no input may outlast a newer one.
+		unorderedCount = 0
+	}
+	err = pipeline.RunEach(ctx, pipeline.StreamSlice(inputs[:unorderedCount]), compactWriteConcurrency, deleteRun)
+	for i := unorderedCount; i < len(inputs) && err == nil; i++ {
+		err = deleteRun(ctx, inputs[i])
+	}
+	return err
 }
 
 // findLeftoverInput returns the index of the oldest remaining input of an interrupted merge, or len(runs). The input that

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
 )
@@ -11,9 +12,24 @@ import (
 // These bound the requests of one destination's claim, delivery record and completion marker, and those of its
 // final check that do not depend on the number of objects.
 const (
-	FinishReadCount  = 48
-	FinishWriteCount = 16
+	finishReadCount  = 48
+	finishWriteCount = 16
 )
+
+// These replace them in a job for some directories, which also looks at the other jobs' claims, and merges up to a few
+// hundred receipt files of earlier ones.
+const (
+	rangeFinishReadCount  = 704
+	rangeFinishWriteCount = 96
+)
+
+// CountClaimRequests returns those bounds for spec.
+func CountClaimRequests(spec *hopcopyv1.JobSpec) (readCount, writeCount int64) {
+	if len(spec.GetSelection().GetDirectories()) > 0 {
+		return rangeFinishReadCount, rangeFinishWriteCount
+	}
+	return finishReadCount, finishWriteCount
+}
 
 const (
 	// The final check lists each destination. A parallel listing needs up to twice the pages of a sequential one.
@@ -65,11 +81,12 @@ func computeListingTime(objectCount int64, keysPerSecond float64) time.Duration 
 // Providers price a listing page as a write.
 func (r *Request) CountFinishRequests() (readCount, writeCount int64) {
 	checkedCount := r.countCheckedObjects()
-	readCount = FinishReadCount + checkedCount/objectsPerReceiptFile
+	readCount, writeCount = CountClaimRequests(r.Spec)
+	readCount += checkedCount / objectsPerReceiptFile
 	if r.Spec.GetSelection().GetFileList() != nil { // Among many other keys, the check looks up each listed one.
 		readCount += checkedCount
 	}
-	return readCount, FinishWriteCount + checkedCount/objectsPerListRequest
+	return readCount, writeCount + checkedCount/objectsPerListRequest
 }
 
 // EstimateFinishCost returns the price of those requests at all destinations, and of the VMs of their checks.

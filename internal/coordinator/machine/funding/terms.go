@@ -89,8 +89,9 @@ func (t *Terms) computeCleanupCost(spec *hopcopyv1.JobSpec) units.Money {
 // computeReleaseCost bounds the store requests that release the claims of a listing.
 // It is part of Restart.EstimateFinishCost, which each stated cap includes.
 func (t *Terms) computeReleaseCost(spec *hopcopyv1.JobSpec) (cost units.Money) {
+	readCount, writeCount := quote.CountClaimRequests(spec)
 	for _, region := range spec.ListDestinationRegions() {
-		cost += t.GetRegion(region).ComputeStoreCost(quote.FinishReadCount, quote.FinishWriteCount, 0)
+		cost += t.GetRegion(region).ComputeStoreCost(readCount, writeCount, 0)
 	}
 	return cost
 }
