@@ -268,7 +268,10 @@ func TestPageShowsTheLaggingDestinationOnTheFirstScreenOfAPhone(t *testing.T) {
 	fetchDocument[harness.Job](f, 0, f.buildCopyArguments("--max-cost=2", "--detach")...)
 	b.openURL(f.getPageURL())
 	b.waitForText("#behind", destinationRegions[1]+" has 0%, the furthest destination 100%")
-	require.True(t, evaluateScript[bool](b, `document.getElementById("behind").getBoundingClientRect().bottom < innerHeight`))
+	require.True(
+		t,
+		evaluateScript[bool](b, `document.getElementById("behind").getBoundingClientRect().bottom < innerHeight`),
+	)
 	require.True(t, evaluateScript[bool](b, `document.documentElement.scrollWidth <= innerWidth`))
 	f.changeRegionLinks(destinationRegions[1], "--heal")
 	b.waitForText("#jobs", "done")

@@ -97,7 +97,10 @@ func New(config Config) (*Destination, error) {
 		policy: policy,
 		memory: semaphore.NewWeighted(int64(config.MemoryLimit)),
 	}
-	d.writers = &writerProvider{claimant: claimant{config: config, origin: describeOrigin(config)}, getTopology: d.tokens.getTopology}
+	d.writers = &writerProvider{
+		claimant:    claimant{config: config, origin: describeOrigin(config)},
+		getTopology: d.tokens.getTopology,
+	}
 	d.intents = receipt.NewIntentLog(func(ctx context.Context, name string, content []byte) error {
 		return d.writers.useWriter(ctx, func(writer store.Writer) error { return writer.WriteMetadata(ctx, name, content) })
 	})

@@ -52,8 +52,8 @@ func (d *Destination) writeMountRecord(ctx context.Context, writer store.Writer,
 
 // recordListedMount covers the unchanged copies, which get no new receipt. A destination without a claim has none.
 func (d *Destination) recordListedMount(ctx context.Context, target store.Store, pass uint32, name string) error {
-	records, err := d.getInventoryServer(target).ListMountRecords(ctx)
-	if err != nil || records[name] {
+	_, err := target.ReadMetadata(ctx, compare.FormatMountDirectory(d.policy.SourceID)+"/"+name)
+	if !errors.Is(err, store.ErrNotFound) {
 		return err
 	}
 	write := func() error {
