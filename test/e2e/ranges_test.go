@@ -108,7 +108,9 @@ func TestJobForADirectoryChangesNothingOutsideIt(t *testing.T) {
 	f.writeSourceFile("run2/edited", []byte("edited"))
 	f.writeSourceKeys("run1/new")
 
-	require.EqualValues(t, 2, f.runCopy(0, "--max-cost", "1", "--directory", "run1", "--delete").ObjectsTotal)
+	job := f.runCopy(0, "--max-cost", "1", "--directory", "run1", "--delete")
+	require.EqualValues(t, 2, job.ObjectsTotal)
+	require.Regexp(t, `Directories +run1/`, string(f.cli.RunCommand(f.ctx, "job", "status", job.ID).Stdout))
 	for _, destination := range f.destinations {
 		require.NoError(t, dataset.CompareTrees(f.source+"/run1", destination+"/run1"))
 		require.FileExists(t, destination+"/run10/old")

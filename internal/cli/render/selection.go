@@ -3,6 +3,7 @@ package render
 import (
 	"fmt"
 	"io"
+	"strings"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/cli/report"
@@ -10,6 +11,7 @@ import (
 )
 
 type selectionDocument struct {
+	Directories    []string       `json:"directories,omitempty"`
 	Rules          []ruleDocument `json:"rules,omitempty"`
 	ObjectsChecked int64          `json:"objects_checked,omitempty"`
 }
@@ -22,7 +24,7 @@ type ruleDocument struct {
 func buildSelectionDocument(job *hopcopyv1.Job) *selectionDocument {
 	selected := job.GetSpec().GetSelection()
 	counts := job.GetSelectionReport()
-	document := &selectionDocument{ObjectsChecked: counts.GetObjectsChecked()}
+	document := &selectionDocument{Directories: selected.GetDirectories(), ObjectsChecked: counts.GetObjectsChecked()}
 	addRule := func(flag string, matchCounts []int64, index int) {
 		if index < len(matchCounts) {
 			document.Rules = append(document.Rules, ruleDocument{flag, matchCounts[index]})
@@ -39,6 +41,13 @@ func buildSelectionDocument(job *hopcopyv1.Job) *selectionDocument {
 
 func printSelectionReport(output io.Writer, job *hopcopyv1.Job) {
 	document := buildSelectionDocument(job)
+	const maxShownCount = 3
+	if directories := document.Directories; len(directories) > maxShownCount {
+		fmt.Fprintf(output, "Directories\t%s and %d more\n",
+			report.EscapeText(strings.Join(directories[:maxShownCount], ", ")), len(directories)-maxShownCount)
+	} else if len(directories) > 0 {
+		fmt.Fprintf(output, "Directories\t%s\n", report.EscapeText(strings.Join(directories, ", ")))
+	}
 	for _, rule := range document.Rules {
 		fmt.Fprintf(output, "Rule\t%s matched %s\n", report.EscapeText(rule.Rule), FormatObjectCount(rule.ObjectsMatched))
 	}
