@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -37,7 +38,7 @@ type Client struct {
 	wireconnect.DeploymentServiceClient
 	wireconnect.TokenServiceClient
 	wireconnect.CredentialServiceClient
-	addresses     []string
+	target        atomic.Pointer[target]
 	transport     *http.Transport
 	beforeAttempt func() error
 	// failureCount selects the coordinator to call.
@@ -45,14 +46,33 @@ type Client struct {
 	hasAnswered  atomic.Bool
 }
 
+// A target is the coordinators that a Client calls. Its ctx ends when they are replaced.
+type target struct {
+	addresses []string
+	ctx       context.Context
+	cancel    context.CancelFunc
+}
+
+// SetAddresses replaces the coordinators. If they differ, each call in progress is repeated on the new ones.
+func (c *Client) SetAddresses(addresses ...string) {
+	if current := c.target.Load(); current != nil && slices.Equal(current.addresses, addresses) {
+		return
+	}
+	next := &target{addresses: addresses}
+	next.ctx, next.cancel = context.WithCancel(context.Background())
+	if previous := c.target.Swap(next); previous != nil {
+		previous.cancel()
+	}
+}
+
 // New returns a client of the coordinators at addresses. If beforeAttempt is not nil, it is called before
 // each attempt, and its error ends the call.
 func New(addresses []string, credentials *pki.Credentials, beforeAttempt func() error) *Client {
 	client := &Client{
-		addresses:     addresses,
 		transport:     credentials.NewTransport(pki.HasRole(pki.RoleCoordinator)),
 		beforeAttempt: beforeAttempt,
 	}
+	client.SetAddresses(addresses...)
 	retries := connect.WithInterceptors(connect.UnaryInterceptorFunc(client.retryUntilLeaderAnswers))
 	client.JobServiceClient = hopcopyv1connect.NewJobServiceClient(client, "https://"+pki.ServerName, retries)
 	client.DeploymentServiceClient = wireconnect.NewDeploymentServiceClient(client, "https://"+pki.ServerName, retries)
@@ -63,7 +83,8 @@ func New(addresses []string, credentials *pki.Credentials, beforeAttempt func() 
 
 // GetLeaderAddress returns the address of the coordinator that answered the last call.
 func (c *Client) GetLeaderAddress() string {
-	return c.addresses[c.failureCount.Load()%int64(len(c.addresses))]
+	addresses := c.target.Load().addresses
+	return addresses[c.failureCount.Load()%int64(len(addresses))]
 }
 
 // Do sends request to the presumed leader.
@@ -108,7 +129,12 @@ func (c *Client) retryUntilLeaderAnswers(next connect.UnaryFunc) connect.UnaryFu
 					return nil, err
 				}
 			}
-			response, err := next(ctx, request)
+			called := c.target.Load()
+			attemptCtx, cancel := context.WithCancel(ctx)
+			stopWatching := context.AfterFunc(called.ctx, cancel)
+			response, err := next(attemptCtx, request)
+			stopWatching()
+			cancel()
 			switch {
 			case errors.Is(err, errOtherRelease):
 				return nil, err
@@ -117,6 +143,8 @@ func (c *Client) retryUntilLeaderAnswers(next connect.UnaryFunc) connect.UnaryFu
 			case err == nil || ctx.Err() != nil || connect.IsWireError(err) && connect.CodeOf(err) != connect.CodeUnavailable:
 				c.hasAnswered.Store(true)
 				return response, err
+			case called.ctx.Err() != nil:
+				deadline = time.Time{}
 			case lacksWorkStore(err) && workStoreDeadline.IsZero():
 				workStoreDeadline = time.Now().Add(workStoreTimeout)
 			case lacksWorkStore(err) && time.Now().After(workStoreDeadline):
@@ -125,7 +153,7 @@ func (c *Client) retryUntilLeaderAnswers(next connect.UnaryFunc) connect.UnaryFu
 				deadline = time.Now().Add(leaderTimeout)
 			case time.Now().After(deadline):
 				return nil, noteUnknownEffect(request,
-					fmt.Errorf("no leader at %s for %v: %w", strings.Join(c.addresses, ", "), leaderTimeout, err))
+					fmt.Errorf("no leader at %s for %v: %w", strings.Join(called.addresses, ", "), leaderTimeout, err))
 			}
 			c.failureCount.Add(1)
 			time.Sleep(delays.NextBackOff())

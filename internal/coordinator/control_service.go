@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -76,6 +77,7 @@ func (c *Coordinator) Attach(ctx context.Context, connection *connect.BidiStream
 	}
 	go l.receiveReports(stream, connection, recordReport) // Receive fails once this handler returns.
 	lastProbeTime := c.endpoints.getProbeTime()
+	var announcedStandby *wire.Peer
 	for {
 		select {
 		case directive, isOpen := <-stream.directives:
@@ -88,6 +90,10 @@ func (c *Coordinator) Attach(ctx context.Context, connection *connect.BidiStream
 			probeTime := c.endpoints.getProbeTime()
 			directive.ProbeFollowers = !identity.IsRelay && probeTime.After(lastProbeTime)
 			lastProbeTime = probeTime
+			if standby := c.config.getStandby(); standby != nil && standby != announcedStandby {
+				announcedStandby = standby
+				directive.Coordinators = append(slices.Clip(c.config.Coordinators), standby)
+			}
 			if err := connection.Send(directive); err != nil {
 				return err
 			}

@@ -55,6 +55,8 @@ type Config struct {
 	ReadLocalValue func(ctx context.Context, key string) ([]byte, error)
 	// IsSuspended may be nil. While it returns true, jobs keep their state but have no gateways.
 	IsSuspended func() bool
+	// Host is nil unless the coordinator's own VM is rented.
+	Host Host
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
@@ -66,7 +68,7 @@ type Coordinator struct {
 	leader atomic.Pointer[leader]
 	// startFailure is set while a term waits for the work store.
 	startFailure atomic.Pointer[error]
-	delegations  delegationTable
+	delegations  *DelegationTable
 	searches     leaderSearches
 	endpoints    attachedEndpoints
 }
@@ -77,10 +79,15 @@ func New(config Config) *Coordinator {
 	if config.IsSuspended == nil {
 		config.IsSuspended = func() bool { return false }
 	}
+	delegations := &DelegationTable{}
+	if config.Host != nil {
+		delegations = config.Host.GetDelegations()
+	}
 	return &Coordinator{
-		config:    config,
-		searches:  leaderSearches{periods: map[string]searchPeriod{}},
-		endpoints: attachedEndpoints{reportTimes: map[string]time.Time{}},
+		config:      config,
+		delegations: delegations,
+		searches:    leaderSearches{periods: map[string]searchPeriod{}},
+		endpoints:   attachedEndpoints{reportTimes: map[string]time.Time{}},
 	}
 }
 

@@ -34,8 +34,8 @@ type delegationKey struct {
 	locationIndex uint32
 }
 
-// A delegationTable holds the credentials of clients. They are never written to a disk.
-type delegationTable struct {
+// A DelegationTable holds the credentials of clients. They are never written to a disk.
+type DelegationTable struct {
 	credentials sync.Map
 	// issuers holds a *locationIssuer for each delegationKey.
 	issuers sync.Map
@@ -55,15 +55,44 @@ type delegation struct {
 	precedesPause bool
 }
 
+// An exportedDelegation is one entry of a DelegationTable.
+type exportedDelegation struct {
+	JobID         string
+	LocationIndex uint32
+	Credential    store.Credential
+	PrecedesPause bool
+}
+
+// Export returns the credentials for Import in another process. Equal tables have equal results.
+func (t *DelegationTable) Export() []byte {
+	entries := map[string]exportedDelegation{}
+	for stored, value := range t.credentials.Range {
+		key, found := stored.(delegationKey), value.(delegation)
+		entries[fmt.Sprint(key)] = exportedDelegation{key.jobID, key.locationIndex, found.Credential, found.precedesPause}
+	}
+	encoded, _ := json.Marshal(entries) // Each credential was decoded from JSON.
+	return encoded
+}
+
+// Import adds the credentials of a result of Export.
+func (t *DelegationTable) Import(encoded []byte) error {
+	var entries map[string]exportedDelegation
+	err := json.Unmarshal(encoded, &entries)
+	for _, entry := range entries {
+		t.credentials.Store(delegationKey{entry.JobID, entry.LocationIndex}, delegation{entry.Credential, entry.PrecedesPause})
+	}
+	return err
+}
+
 // findCredential ignores an expired credential.
-func (t *delegationTable) findCredential(key delegationKey) (_ delegation, isValid bool) {
+func (t *DelegationTable) findCredential(key delegationKey) (_ delegation, isValid bool) {
 	value, isFound := t.credentials.Load(key)
 	found, _ := value.(delegation)
 	return found, isFound && (found.Expiry.IsZero() || time.Now().Before(found.Expiry))
 }
 
 // dropEndedJobs forgets the credentials of each job as soon as it ends, and marks those of a paused job, until ctx ends.
-func (t *delegationTable) dropEndedJobs(ctx context.Context, status *statusTable) {
+func (t *DelegationTable) dropEndedJobs(ctx context.Context, status *statusTable) {
 	for ctx.Err() == nil {
 		changed := status.watchChanges()
 		for _, table := range []*sync.Map{&t.credentials, &t.issuers} {

@@ -12,6 +12,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/coordinator/consensus/replicated"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/storage"
+	"github.com/hopcopy/hopcopy/internal/provision"
 )
 
 const (
@@ -47,6 +48,13 @@ type leader struct {
 
 // startLeader claims the work store and loads the state. The caller must call shutDown on the result.
 func startLeader(ctx context.Context, config Config, term replicated.Term) (*leader, error) {
+	if config.Host != nil {
+		var err error
+		if term, err = config.Host.BeginTerm(ctx, term); err != nil {
+			return nil, err
+		}
+		config.Machine.Rental.Coordinator = config.Host.GetRental()
+	}
 	service, err := ResolveWorkStoreService(ctx, config.Machine.WorkStoreURL)
 	if err != nil {
 		return nil, fmt.Errorf("open the work store: %w", err)
@@ -97,6 +105,11 @@ func (l *leader) loadMachine() error {
 	if err != nil {
 		return fmt.Errorf("read the spend marks in the work store: %w", err)
 	}
+	if adopter, ok := l.config.Provisioner.(provision.GatewayAdopter); ok {
+		for gatewayID, region := range l.machine.IterateGatewayRegions {
+			adopter.AdoptGateway(gatewayID, region)
+		}
+	}
 	l.machine.FinishRestore(marks)
 	return nil
 }
@@ -142,6 +155,9 @@ func (l *leader) waitForNextPoll(interval time.Duration) error {
 
 func (l *leader) handleTick() {
 	l.machine.SetSuspended(l.config.IsSuspended())
+	if l.config.Host != nil {
+		l.machine.SetCoordinatorRental(l.config.Host.GetRental())
+	}
 	l.machine.HandleTick()
 }
 

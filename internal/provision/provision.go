@@ -52,3 +52,9 @@ type CapacityReporter interface {
 	// CountVMs returns the number of VMs in each region, rented or not. A missing region has none.
 	CountVMs() map[string]int
 }
+
+// GatewayAdopter is implemented by a Provisioner that needs a VM's region to stop it.
+type GatewayAdopter interface {
+	// AdoptGateway states the region of a VM that an earlier leader has started, and may have stopped.
+	AdoptGateway(gatewayID, region string)
+}

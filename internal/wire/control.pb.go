@@ -399,8 +399,10 @@ type Directive struct {
 	RenewedCertificate []byte `protobuf:"bytes,30,opt,name=renewed_certificate,json=renewedCertificate,proto3" json:"renewed_certificate,omitempty"`
 	// Asks for one AwaitLeadership call to each other coordinator, which shows who else this gateway reaches.
 	ProbeFollowers bool `protobuf:"varint,31,opt,name=probe_followers,json=probeFollowers,proto3" json:"probe_followers,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If not empty, it replaces the coordinators of the Launch.
+	Coordinators  []*Peer `protobuf:"bytes,700,rep,name=coordinators,proto3" json:"coordinators,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Directive) Reset() {
@@ -515,6 +517,13 @@ func (x *Directive) GetProbeFollowers() bool {
 		return x.ProbeFollowers
 	}
 	return false
+}
+
+func (x *Directive) GetCoordinators() []*Peer {
+	if x != nil {
+		return x.Coordinators
+	}
+	return nil
 }
 
 // A Grant is a limit on cumulative spend. A lower limit with a higher sequence is a recall,
@@ -3932,7 +3941,7 @@ const file_wire_control_proto_rawDesc = "" +
 	"\bdraining\x18\x04 \x01(\bR\bdraining\x12\x1c\n" +
 	"\tsuspected\x18\x05 \x01(\bR\tsuspected\x12'\n" +
 	"\x0funcovered_slots\x18\x06 \x01(\x06R\x0euncoveredSlots\x12!\n" +
-	"\fformer_slots\x18\a \x01(\x06R\vformerSlots\"\xba\x05\n" +
+	"\fformer_slots\x18\a \x01(\x06R\vformerSlots\"\xf1\x05\n" +
 	"\tDirective\x12+\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x17.hopcopy.v1.GatewayModeR\x04mode\x129\n" +
 	"\x19lease_deadline_unix_nanos\x18\x02 \x01(\x03R\x16leaseDeadlineUnixNanos\x12'\n" +
@@ -3947,7 +3956,8 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x18committed_batch_sequence\x18\b \x01(\x04R\x16committedBatchSequence\x12J\n" +
 	"\fsplit_limits\x18\xc2\x03 \x03(\v2&.hopcopy.v1.Directive.SplitLimitsEntryR\vsplitLimits\x12/\n" +
 	"\x13renewed_certificate\x18\x1e \x01(\fR\x12renewedCertificate\x12'\n" +
-	"\x0fprobe_followers\x18\x1f \x01(\bR\x0eprobeFollowers\x1a>\n" +
+	"\x0fprobe_followers\x18\x1f \x01(\bR\x0eprobeFollowers\x125\n" +
+	"\fcoordinators\x18\xbc\x05 \x03(\v2\x10.hopcopy.v1.PeerR\fcoordinators\x1a>\n" +
 	"\x10SplitLimitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"9\n" +
@@ -4397,82 +4407,83 @@ var file_wire_control_proto_depIdxs = []int32{
 	10, // 5: hopcopy.v1.Directive.topology_delta:type_name -> hopcopy.v1.TopologyDelta
 	13, // 6: hopcopy.v1.Directive.tasks:type_name -> hopcopy.v1.Task
 	34, // 7: hopcopy.v1.Directive.split_limits:type_name -> hopcopy.v1.Directive.SplitLimitsEntry
-	37, // 8: hopcopy.v1.Assignment.spec:type_name -> hopcopy.v1.JobSpec
-	8,  // 9: hopcopy.v1.Assignment.enclosing_jobs:type_name -> hopcopy.v1.EnclosingJob
-	7,  // 10: hopcopy.v1.Assignment.root_histories:type_name -> hopcopy.v1.RootHistory
-	3,  // 11: hopcopy.v1.Topology.peers:type_name -> hopcopy.v1.Peer
-	38, // 12: hopcopy.v1.Topology.routes:type_name -> hopcopy.v1.Route
-	39, // 13: hopcopy.v1.Topology.resend_links:type_name -> hopcopy.v1.Link
-	11, // 14: hopcopy.v1.Topology.links:type_name -> hopcopy.v1.OutgoingLink
-	12, // 15: hopcopy.v1.Topology.message_paths:type_name -> hopcopy.v1.RegionPath
-	35, // 16: hopcopy.v1.Topology.store_identities:type_name -> hopcopy.v1.Topology.StoreIdentitiesEntry
-	9,  // 17: hopcopy.v1.TopologyDelta.values:type_name -> hopcopy.v1.Topology
-	14, // 18: hopcopy.v1.Task.pass:type_name -> hopcopy.v1.Pass
-	16, // 19: hopcopy.v1.Task.list:type_name -> hopcopy.v1.ListTask
-	25, // 20: hopcopy.v1.Task.segment:type_name -> hopcopy.v1.SegmentTask
-	26, // 21: hopcopy.v1.Task.finish:type_name -> hopcopy.v1.FinishTask
-	27, // 22: hopcopy.v1.Task.probe:type_name -> hopcopy.v1.ProbeTask
-	40, // 23: hopcopy.v1.Task.verify:type_name -> hopcopy.v1.VerifyTask
-	41, // 24: hopcopy.v1.Pass.private_masks:type_name -> hopcopy.v1.PrivateMasks
-	14, // 25: hopcopy.v1.FencingToken.pass:type_name -> hopcopy.v1.Pass
-	42, // 26: hopcopy.v1.ListTask.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	43, // 27: hopcopy.v1.ListTask.keys:type_name -> hopcopy.v1.KeyRange
-	17, // 28: hopcopy.v1.ListTask.split_terms:type_name -> hopcopy.v1.SplitTerms
-	44, // 29: hopcopy.v1.ListTask.other_work:type_name -> hopcopy.v1.Volume
-	45, // 30: hopcopy.v1.ListTask.reuse_terms:type_name -> hopcopy.v1.ReuseTerms
-	44, // 31: hopcopy.v1.ListTask.hash_limit:type_name -> hopcopy.v1.Volume
-	43, // 32: hopcopy.v1.ShardSummary.keys:type_name -> hopcopy.v1.KeyRange
-	42, // 33: hopcopy.v1.ShardSummary.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	20, // 34: hopcopy.v1.ShardSplit.points:type_name -> hopcopy.v1.SplitPoint
-	19, // 35: hopcopy.v1.ListBatch.split:type_name -> hopcopy.v1.ShardSplit
-	22, // 36: hopcopy.v1.ListBatch.segments:type_name -> hopcopy.v1.Segment
-	42, // 37: hopcopy.v1.ListBatch.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	46, // 38: hopcopy.v1.ListBatch.failures:type_name -> hopcopy.v1.ObjectFailure
-	44, // 39: hopcopy.v1.Segment.listed:type_name -> hopcopy.v1.Volume
-	44, // 40: hopcopy.v1.Segment.failed:type_name -> hopcopy.v1.Volume
-	44, // 41: hopcopy.v1.Segment.unchanged:type_name -> hopcopy.v1.Volume
-	24, // 42: hopcopy.v1.Segment.demands:type_name -> hopcopy.v1.Demand
-	23, // 43: hopcopy.v1.Segment.lost_range:type_name -> hopcopy.v1.LostRange
-	47, // 44: hopcopy.v1.Segment.omissions:type_name -> hopcopy.v1.Omissions
-	48, // 45: hopcopy.v1.Segment.counts:type_name -> hopcopy.v1.ObjectCounts
-	44, // 46: hopcopy.v1.Demand.payload:type_name -> hopcopy.v1.Volume
-	44, // 47: hopcopy.v1.Demand.reused:type_name -> hopcopy.v1.Volume
-	44, // 48: hopcopy.v1.Demand.hashed:type_name -> hopcopy.v1.Volume
-	24, // 49: hopcopy.v1.Demand.parts:type_name -> hopcopy.v1.Demand
-	23, // 50: hopcopy.v1.SegmentTask.lost_range:type_name -> hopcopy.v1.LostRange
-	44, // 51: hopcopy.v1.FinishTask.total:type_name -> hopcopy.v1.Volume
-	49, // 52: hopcopy.v1.FinishTask.scan:type_name -> hopcopy.v1.ScanTask
-	50, // 53: hopcopy.v1.ProbeTask.limits:type_name -> hopcopy.v1.LinkProbe
-	1,  // 54: hopcopy.v1.TaskResult.outcome:type_name -> hopcopy.v1.TaskOutcome
-	44, // 55: hopcopy.v1.TaskResult.verified:type_name -> hopcopy.v1.Volume
-	48, // 56: hopcopy.v1.TaskResult.counts:type_name -> hopcopy.v1.ObjectCounts
-	46, // 57: hopcopy.v1.TaskResult.failures:type_name -> hopcopy.v1.ObjectFailure
-	51, // 58: hopcopy.v1.TaskResult.content_sample:type_name -> hopcopy.v1.ContentSample
-	22, // 59: hopcopy.v1.TaskResult.lost_ranges:type_name -> hopcopy.v1.Segment
-	52, // 60: hopcopy.v1.TaskResult.measurement:type_name -> hopcopy.v1.LinkMeasurement
-	53, // 61: hopcopy.v1.TaskResult.selection_report:type_name -> hopcopy.v1.SelectionReport
-	24, // 62: hopcopy.v1.TaskResult.fallback_demands:type_name -> hopcopy.v1.Demand
-	44, // 63: hopcopy.v1.TaskResult.unchanged:type_name -> hopcopy.v1.Volume
-	54, // 64: hopcopy.v1.TaskResult.scan:type_name -> hopcopy.v1.ScanProgress
-	55, // 65: hopcopy.v1.TaskResult.verify:type_name -> hopcopy.v1.VerifyResult
-	5,  // 66: hopcopy.v1.Report.grant:type_name -> hopcopy.v1.Grant
-	33, // 67: hopcopy.v1.Report.links:type_name -> hopcopy.v1.LinkReport
-	28, // 68: hopcopy.v1.Report.results:type_name -> hopcopy.v1.TaskResult
-	21, // 69: hopcopy.v1.Report.list_batches:type_name -> hopcopy.v1.ListBatch
-	36, // 70: hopcopy.v1.Report.store_identities:type_name -> hopcopy.v1.Report.StoreIdentitiesEntry
-	31, // 71: hopcopy.v1.Report.samples:type_name -> hopcopy.v1.StoreSample
-	30, // 72: hopcopy.v1.Report.wait_times:type_name -> hopcopy.v1.WaitTimes
-	24, // 73: hopcopy.v1.StoreSample.source_demand:type_name -> hopcopy.v1.Demand
-	32, // 74: hopcopy.v1.StoreSample.objects:type_name -> hopcopy.v1.SampledObject
-	29, // 75: hopcopy.v1.ControlService.Attach:input_type -> hopcopy.v1.Report
-	56, // 76: hopcopy.v1.ControlService.AwaitLeadership:input_type -> google.protobuf.Empty
-	4,  // 77: hopcopy.v1.ControlService.Attach:output_type -> hopcopy.v1.Directive
-	56, // 78: hopcopy.v1.ControlService.AwaitLeadership:output_type -> google.protobuf.Empty
-	77, // [77:79] is the sub-list for method output_type
-	75, // [75:77] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	3,  // 8: hopcopy.v1.Directive.coordinators:type_name -> hopcopy.v1.Peer
+	37, // 9: hopcopy.v1.Assignment.spec:type_name -> hopcopy.v1.JobSpec
+	8,  // 10: hopcopy.v1.Assignment.enclosing_jobs:type_name -> hopcopy.v1.EnclosingJob
+	7,  // 11: hopcopy.v1.Assignment.root_histories:type_name -> hopcopy.v1.RootHistory
+	3,  // 12: hopcopy.v1.Topology.peers:type_name -> hopcopy.v1.Peer
+	38, // 13: hopcopy.v1.Topology.routes:type_name -> hopcopy.v1.Route
+	39, // 14: hopcopy.v1.Topology.resend_links:type_name -> hopcopy.v1.Link
+	11, // 15: hopcopy.v1.Topology.links:type_name -> hopcopy.v1.OutgoingLink
+	12, // 16: hopcopy.v1.Topology.message_paths:type_name -> hopcopy.v1.RegionPath
+	35, // 17: hopcopy.v1.Topology.store_identities:type_name -> hopcopy.v1.Topology.StoreIdentitiesEntry
+	9,  // 18: hopcopy.v1.TopologyDelta.values:type_name -> hopcopy.v1.Topology
+	14, // 19: hopcopy.v1.Task.pass:type_name -> hopcopy.v1.Pass
+	16, // 20: hopcopy.v1.Task.list:type_name -> hopcopy.v1.ListTask
+	25, // 21: hopcopy.v1.Task.segment:type_name -> hopcopy.v1.SegmentTask
+	26, // 22: hopcopy.v1.Task.finish:type_name -> hopcopy.v1.FinishTask
+	27, // 23: hopcopy.v1.Task.probe:type_name -> hopcopy.v1.ProbeTask
+	40, // 24: hopcopy.v1.Task.verify:type_name -> hopcopy.v1.VerifyTask
+	41, // 25: hopcopy.v1.Pass.private_masks:type_name -> hopcopy.v1.PrivateMasks
+	14, // 26: hopcopy.v1.FencingToken.pass:type_name -> hopcopy.v1.Pass
+	42, // 27: hopcopy.v1.ListTask.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	43, // 28: hopcopy.v1.ListTask.keys:type_name -> hopcopy.v1.KeyRange
+	17, // 29: hopcopy.v1.ListTask.split_terms:type_name -> hopcopy.v1.SplitTerms
+	44, // 30: hopcopy.v1.ListTask.other_work:type_name -> hopcopy.v1.Volume
+	45, // 31: hopcopy.v1.ListTask.reuse_terms:type_name -> hopcopy.v1.ReuseTerms
+	44, // 32: hopcopy.v1.ListTask.hash_limit:type_name -> hopcopy.v1.Volume
+	43, // 33: hopcopy.v1.ShardSummary.keys:type_name -> hopcopy.v1.KeyRange
+	42, // 34: hopcopy.v1.ShardSummary.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	20, // 35: hopcopy.v1.ShardSplit.points:type_name -> hopcopy.v1.SplitPoint
+	19, // 36: hopcopy.v1.ListBatch.split:type_name -> hopcopy.v1.ShardSplit
+	22, // 37: hopcopy.v1.ListBatch.segments:type_name -> hopcopy.v1.Segment
+	42, // 38: hopcopy.v1.ListBatch.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	46, // 39: hopcopy.v1.ListBatch.failures:type_name -> hopcopy.v1.ObjectFailure
+	44, // 40: hopcopy.v1.Segment.listed:type_name -> hopcopy.v1.Volume
+	44, // 41: hopcopy.v1.Segment.failed:type_name -> hopcopy.v1.Volume
+	44, // 42: hopcopy.v1.Segment.unchanged:type_name -> hopcopy.v1.Volume
+	24, // 43: hopcopy.v1.Segment.demands:type_name -> hopcopy.v1.Demand
+	23, // 44: hopcopy.v1.Segment.lost_range:type_name -> hopcopy.v1.LostRange
+	47, // 45: hopcopy.v1.Segment.omissions:type_name -> hopcopy.v1.Omissions
+	48, // 46: hopcopy.v1.Segment.counts:type_name -> hopcopy.v1.ObjectCounts
+	44, // 47: hopcopy.v1.Demand.payload:type_name -> hopcopy.v1.Volume
+	44, // 48: hopcopy.v1.Demand.reused:type_name -> hopcopy.v1.Volume
+	44, // 49: hopcopy.v1.Demand.hashed:type_name -> hopcopy.v1.Volume
+	24, // 50: hopcopy.v1.Demand.parts:type_name -> hopcopy.v1.Demand
+	23, // 51: hopcopy.v1.SegmentTask.lost_range:type_name -> hopcopy.v1.LostRange
+	44, // 52: hopcopy.v1.FinishTask.total:type_name -> hopcopy.v1.Volume
+	49, // 53: hopcopy.v1.FinishTask.scan:type_name -> hopcopy.v1.ScanTask
+	50, // 54: hopcopy.v1.ProbeTask.limits:type_name -> hopcopy.v1.LinkProbe
+	1,  // 55: hopcopy.v1.TaskResult.outcome:type_name -> hopcopy.v1.TaskOutcome
+	44, // 56: hopcopy.v1.TaskResult.verified:type_name -> hopcopy.v1.Volume
+	48, // 57: hopcopy.v1.TaskResult.counts:type_name -> hopcopy.v1.ObjectCounts
+	46, // 58: hopcopy.v1.TaskResult.failures:type_name -> hopcopy.v1.ObjectFailure
+	51, // 59: hopcopy.v1.TaskResult.content_sample:type_name -> hopcopy.v1.ContentSample
+	22, // 60: hopcopy.v1.TaskResult.lost_ranges:type_name -> hopcopy.v1.Segment
+	52, // 61: hopcopy.v1.TaskResult.measurement:type_name -> hopcopy.v1.LinkMeasurement
+	53, // 62: hopcopy.v1.TaskResult.selection_report:type_name -> hopcopy.v1.SelectionReport
+	24, // 63: hopcopy.v1.TaskResult.fallback_demands:type_name -> hopcopy.v1.Demand
+	44, // 64: hopcopy.v1.TaskResult.unchanged:type_name -> hopcopy.v1.Volume
+	54, // 65: hopcopy.v1.TaskResult.scan:type_name -> hopcopy.v1.ScanProgress
+	55, // 66: hopcopy.v1.TaskResult.verify:type_name -> hopcopy.v1.VerifyResult
+	5,  // 67: hopcopy.v1.Report.grant:type_name -> hopcopy.v1.Grant
+	33, // 68: hopcopy.v1.Report.links:type_name -> hopcopy.v1.LinkReport
+	28, // 69: hopcopy.v1.Report.results:type_name -> hopcopy.v1.TaskResult
+	21, // 70: hopcopy.v1.Report.list_batches:type_name -> hopcopy.v1.ListBatch
+	36, // 71: hopcopy.v1.Report.store_identities:type_name -> hopcopy.v1.Report.StoreIdentitiesEntry
+	31, // 72: hopcopy.v1.Report.samples:type_name -> hopcopy.v1.StoreSample
+	30, // 73: hopcopy.v1.Report.wait_times:type_name -> hopcopy.v1.WaitTimes
+	24, // 74: hopcopy.v1.StoreSample.source_demand:type_name -> hopcopy.v1.Demand
+	32, // 75: hopcopy.v1.StoreSample.objects:type_name -> hopcopy.v1.SampledObject
+	29, // 76: hopcopy.v1.ControlService.Attach:input_type -> hopcopy.v1.Report
+	56, // 77: hopcopy.v1.ControlService.AwaitLeadership:input_type -> google.protobuf.Empty
+	4,  // 78: hopcopy.v1.ControlService.Attach:output_type -> hopcopy.v1.Directive
+	56, // 79: hopcopy.v1.ControlService.AwaitLeadership:output_type -> google.protobuf.Empty
+	78, // [78:80] is the sub-list for method output_type
+	76, // [76:78] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_wire_control_proto_init() }

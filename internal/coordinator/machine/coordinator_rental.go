@@ -9,6 +9,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/funding"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -57,26 +59,72 @@ func stopAbandonedJob(j *job, mark *wire.Mark) *wire.Mark {
 	return mark
 }
 
-// applyCoordinatorRental charges a rented coordinator to its first job, and pauses every job before its VM ends.
+// SetCoordinatorRental replaces Config.Rental.Coordinator, whose PauseTime and Standby change during a term.
+func (m *Machine) SetCoordinatorRental(rental funding.CoordinatorRental) {
+	m.cluster.config.Rental.Coordinator = rental
+}
+
+// IterateGatewayRegions yields the ID and the region of each gateway.
+func (m *Machine) IterateGatewayRegions(yield func(gatewayID, region string) bool) {
+	for id, g := range m.cluster.gatewaysByID {
+		if !yield(id, g.Region) {
+			return
+		}
+	}
+}
+
+// reportTakeover adds one event to a restored job that was active when its coordinator changed.
+func reportTakeover(j *job) {
+	takeover := j.cluster.config.Rental.Coordinator.Takeover
+	isReported := func(event *hopcopyv1.Event) bool { return event.Message == takeover.Message }
+	if j.isIdle() || !j.record.Job.SubmitTime.AsTime().Before(takeover.Time) ||
+		slices.ContainsFunc(j.record.Job.Events, isReported) {
+		return
+	}
+	kind := "coordinator_lost"
+	if takeover.IsPlanned {
+		kind = "coordinator_handover"
+	}
+	j.AddEvent(kind, "%s", takeover.Message)
+}
+
+// applyCoordinatorRental charges a rented coordinator to its first job and a standby to the job that it names.
+// It pauses every job before the last of their VMs ends.
 func applyCoordinatorRental(j *job) {
 	rental := j.cluster.config.Rental.Coordinator
 	if rental.Name == "" {
 		return
 	}
-	if j.isWorking() && !j.cluster.clock.Now().Before(rental.PauseTime) {
+	now := j.cluster.clock.Now()
+	if j.isWorking() && !now.Before(rental.PauseTime) {
 		j.pause(causeOther, "the coordinator's prepaid time or its credentials are about to end; run the same command again")
 	}
-	hasPaid := func(other *job) bool {
-		return slices.ContainsFunc(other.record.Job.GetBill().GetVms(), func(charge *hopcopyv1.VMCharge) bool {
-			return charge.Region == rental.Name
-		})
+	if rental.Cost > 0 {
+		chargeCoordinator(j, rental.Name, rental.Cost, rental.EndTime)
 	}
-	if hasPaid(j) || slices.ContainsFunc(j.cluster.jobs, hasPaid) || !j.budget.ChargeCost(rental.Cost) {
+	standby := rental.Standby
+	if standby.JobID != j.id || j.isCleaningUp() || j.record.Outcome == statePaused || j.record.Phase == phaseRelease {
 		return
 	}
-	j.cap.CarryCost(rental.Cost, j.cluster.clock.Now(), rental.EndTime)
+	// A job that can finish under this coordinator does not give up finishing for a standby.
+	if standby.Cost <= j.budget.Slack || !now.Add(j.budget.RemainingTime).Before(rental.PauseTime) {
+		chargeCoordinator(j, standby.Name, standby.Cost, standby.EndTime)
+	}
+}
+
+// chargeCoordinator adds the VM with name to the bill of j, unless a job has paid for it or j cannot yet.
+func chargeCoordinator(j *job, name string, cost units.Money, billingEnd time.Time) {
+	hasPaid := func(other *job) bool {
+		return slices.ContainsFunc(other.record.Job.GetBill().GetVms(), func(charge *hopcopyv1.VMCharge) bool {
+			return charge.Region == name
+		})
+	}
+	if hasPaid(j) || slices.ContainsFunc(j.cluster.jobs, hasPaid) || !j.budget.ChargeCost(cost) {
+		return
+	}
+	j.cap.CarryCost(cost, j.cluster.clock.Now(), billingEnd)
 	bill := j.record.Job.Bill
-	bill.Vms = append(bill.Vms, &hopcopyv1.VMCharge{Region: rental.Name, Nanodollars: int64(rental.Cost)})
+	bill.Vms = append(bill.Vms, &hopcopyv1.VMCharge{Region: name, Nanodollars: int64(cost)})
 	slices.SortFunc(bill.Vms, func(a, b *hopcopyv1.VMCharge) int { return strings.Compare(a.Region, b.Region) })
 	j.markRecordChanged()
 }

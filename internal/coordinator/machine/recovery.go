@@ -42,7 +42,9 @@ func compareWithMark(j *job, mark *wire.Mark) {
 		bound = min(bound, units.Money(mark.Amount))
 		j.checkpoint.RestoreMark(mark.Sequence, bound, summarizeForMark(mark))
 	}
-	j.ledger.WithholdUpTo(bound)
+	if !j.fleet.HasExactRecords {
+		j.ledger.WithholdUpTo(bound)
+	}
 }
 
 // replaceCorruptMark returns nil if the records cover the mark. Otherwise it assumes the whole cap.

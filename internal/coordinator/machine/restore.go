@@ -73,11 +73,14 @@ func (m *Machine) FinishRestore(marks []*wire.Mark) {
 	}
 	m.cluster.finished.restoredIDHashes = nil
 	for _, j := range m.cluster.jobs {
-		j.rollback.FinishRestore(j.progress.TopologyEpoch)
+		// Money that the predecessor still withheld means that it had not verified its own records.
+		isExact := m.cluster.config.Rental.Coordinator.Takeover.HasExactState && j.ledger.Unverified() == 0
+		j.rollback.FinishRestore(j.progress.TopologyEpoch, isExact)
 		attributeRestoredSpend(j)
 		j.storage.AddChanges(storage.Status)
 		compareWithMark(j, stopAbandonedJob(j, marksByJobID[j.id]))
 		adoptPendingEvents(j)
+		reportTakeover(j)
 		if !j.isIdle() && !j.fleet.HasLease() {
 			j.pass.MarkStale()
 		}

@@ -54,12 +54,15 @@ type Config struct {
 
 // Session is a gateway's sequence of control streams.
 type Session struct {
-	config         Config
-	clients        []*client
-	reportRequests chan struct{}
-	limiter        *rate.Limiter
-	urgentRequests chan struct{}
-	urgentLimiter  *rate.Limiter
+	config Config
+	// clients belongs to Run.
+	clients []*client
+	// abandonedHandshakeCount is the sum over all present and former clients.
+	abandonedHandshakeCount atomic.Int64
+	reportRequests          chan struct{}
+	limiter                 *rate.Limiter
+	urgentRequests          chan struct{}
+	urgentLimiter           *rate.Limiter
 	// leaderConnection is that of the last stream.
 	leaderConnection  atomic.Pointer[http.ClientConn]
 	sharesCredentials atomic.Bool
@@ -74,10 +77,28 @@ func New(config Config) *Session {
 		urgentRequests: make(chan struct{}, 1),
 		urgentLimiter:  rate.NewLimiter(rate.Every(urgentReportInterval), urgentReportBurst),
 	}
-	for _, coordinator := range config.Coordinators {
-		s.clients = append(s.clients, newClient(config, coordinator))
-	}
+	s.setCoordinators(config.Coordinators)
 	return s
+}
+
+// setCoordinators keeps the clients whose addresses remain. No other goroutine may be using s.clients.
+func (s *Session) setCoordinators(peers []*wire.Peer) {
+	former := map[string]*client{}
+	for _, coordinator := range s.clients {
+		former[coordinator.peer.GetAddress()] = coordinator
+	}
+	s.clients = nil
+	for _, peer := range peers {
+		coordinator := former[peer.GetAddress()]
+		if coordinator == nil {
+			coordinator = newClient(s.config, peer, &s.abandonedHandshakeCount)
+		}
+		delete(former, peer.GetAddress())
+		s.clients = append(s.clients, coordinator)
+	}
+	for _, coordinator := range former {
+		coordinator.closeConnection()
+	}
 }
 
 // RequestReport schedules a report ahead of the next heartbeat. It does not block, and requests coalesce.
@@ -176,9 +197,7 @@ func (s *Session) attachToLeader(
 
 func (s *Session) buildReport() *wire.Report {
 	report := s.config.BuildReport()
-	for _, coordinator := range s.clients {
-		report.AbandonedHandshakeCount += coordinator.abandonedCount.Load()
-	}
+	report.AbandonedHandshakeCount += s.abandonedHandshakeCount.Load()
 	return report
 }
 
@@ -202,6 +221,11 @@ func (s *Session) serveStream(leader *stream) error {
 			if err = s.config.Credentials.ReplaceCertificate(certificate); err != nil {
 				break
 			}
+		}
+		if peers := directive.GetCoordinators(); len(peers) > 0 {
+			monitor.stop()
+			s.setCoordinators(peers)
+			monitor = startMonitor(s.clients, leader)
 		}
 		monitor.recordDirective(directive)
 		s.config.ExtendLease(time.Unix(0, directive.GetLeaseDeadlineUnixNanos()))

@@ -41,13 +41,14 @@ type client struct {
 	connection       *http.ClientConn
 	handshakeTimeout time.Duration
 	// dialCount counts the established TCP connections, and abandonedCount the handshakes that were given up on them.
-	dialCount, abandonedCount atomic.Int64
+	dialCount      atomic.Int64
+	abandonedCount *atomic.Int64
 }
 
-func newClient(config Config, peer *wire.Peer) *client {
+func newClient(config Config, peer *wire.Peer, abandonedCount *atomic.Int64) *client {
 	var protocols http.Protocols
 	protocols.SetHTTP2(true)
-	c := &client{peer: peer, handshakeTimeout: minHandshakeTimeout}
+	c := &client{peer: peer, handshakeTimeout: minHandshakeTimeout, abandonedCount: abandonedCount}
 	c.transport = &http.Transport{
 		Protocols:       &protocols,
 		TLSClientConfig: config.Credentials.ClientConfig(pki.HasRole(pki.RoleCoordinator)),

@@ -66,11 +66,21 @@ func NewDriver(ctx context.Context, clusterID string) (cloud.Driver, error) {
 		func(options *stscreds.AssumeRoleOptions) {
 			options.Duration = cmp.Or(options.Duration, defaultSessionDuration)
 		}))
+	var key aws.Credentials
 	if err == nil {
-		_, err = loaded.Credentials.Retrieve(ctx)
+		key, err = loaded.Credentials.Retrieve(ctx)
+	}
+	if key.Source == config.CredentialsSourceName && key.SessionToken != "" && os.Getenv("AWS_ACCESS_KEY_ID") != "" {
+		loaded.Credentials = aws.CredentialsProviderFunc(readSessionKey)
 	}
 	loaded.Region = cmp.Or(loaded.Region, globalRegion)
 	return &driver{config: loaded, clusterID: clusterID}, err
+}
+
+// readSessionKey reads the environment for each request, because a renewal replaces its key.
+func readSessionKey(context.Context) (aws.Credentials, error) {
+	values := cloud.ReadVariables("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN")
+	return aws.Credentials{AccessKeyID: values[0], SecretAccessKey: values[1], SessionToken: values[2]}, nil
 }
 
 func (d *driver) ExportCredentials(ctx context.Context) (cloud.Credentials, error) {
@@ -85,6 +95,7 @@ func (d *driver) ExportCredentials(ctx context.Context) (cloud.Credentials, erro
 	}
 	if key.CanExpire {
 		exported.Expiry = key.Expires
+		exported.Account = key.AccountID
 	}
 	return exported, err
 }

@@ -47,14 +47,21 @@ func (s tokenSource) Token() (*oauth2.Token, error) {
 	return &oauth2.Token{AccessToken: token.Token, Expiry: token.ExpiresOn}, err
 }
 
+// An exportedTokenSource reads tokenVariable for each request, because a renewal replaces its value.
+type exportedTokenSource struct{}
+
+func (exportedTokenSource) Token() (*oauth2.Token, error) {
+	return &oauth2.Token{AccessToken: os.Getenv(tokenVariable)}, nil
+}
+
 // NewDriver uses the SDK's default credential chain, and AZURE_SUBSCRIPTION_ID or else the only subscription.
 func NewDriver(ctx context.Context, clusterID string) (cloud.Driver, error) {
 	d := &driver{
 		endpoint: cmp.Or(os.Getenv(endpointVariable), defaultEndpoint), clusterID: clusterID,
 		subscriptionID: cmp.Or(os.Getenv(tokenSubscriptionVariable), os.Getenv(subscriptionVariable)),
 	}
-	if token := os.Getenv(tokenVariable); token != "" {
-		d.tokens = oauth2.StaticTokenSource(&oauth2.Token{AccessToken: token})
+	if os.Getenv(tokenVariable) != "" {
+		d.tokens = exportedTokenSource{}
 	} else {
 		options := &azidentity.DefaultAzureCredentialOptions{DisableInstanceDiscovery: d.endpoint != defaultEndpoint}
 		credential, err := azidentity.NewDefaultAzureCredential(options)
@@ -99,5 +106,5 @@ func (d *driver) ExportCredentials(context.Context) (cloud.Credentials, error) {
 	}
 	variables[tokenVariable] = token.AccessToken
 	variables[tokenSubscriptionVariable] = d.subscriptionID
-	return cloud.Credentials{Variables: variables, Expiry: token.Expiry}, nil
+	return cloud.Credentials{Variables: variables, Expiry: token.Expiry, Account: d.subscriptionID}, nil
 }

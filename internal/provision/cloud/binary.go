@@ -46,7 +46,12 @@ func LoadBinary(path string) (_ *Binary, err error) {
 	writer := gzip.NewWriter(&compressed)
 	_, _ = writer.Write(content) // Close returns the error too.
 	err = writer.Close()
-	return &Binary{Compressed: compressed.Bytes(), SHA256: fmt.Sprintf("%x", sha256.Sum256(compressed.Bytes()))}, err
+	return NewBinary(compressed.Bytes()), err
+}
+
+// NewBinary returns the executable whose gzip file is compressed.
+func NewBinary(compressed []byte) *Binary {
+	return &Binary{Compressed: compressed, SHA256: fmt.Sprintf("%x", sha256.Sum256(compressed))}
 }
 
 // readInterpreter returns "" for a static executable.

@@ -99,15 +99,6 @@ type BucketCreator interface {
 	DeleteBucket(ctx context.Context, region, name string) error
 }
 
-// Credentials configure a provider's SDK without the user's home directory or tools.
-type Credentials struct {
-	Variables map[string]string
-	// Files maps the name of a variable to the content of the file that it must name.
-	Files map[string][]byte
-	// Expiry is zero if the credentials do not expire.
-	Expiry time.Time
-}
-
 // SplitRegion splits a profile's region, such as aws:us-east-1.
 func SplitRegion(name string) (provider, region string) {
 	provider, region, _ = strings.Cut(name, ":")

@@ -49,7 +49,7 @@ type Config struct {
 	ChecksPeerAddress bool
 }
 
-// Provisioner implements provision.Provisioner and provision.CapacityReporter. Its leases are final.
+// Provisioner implements provision.Provisioner, CapacityReporter and GatewayAdopter. Its leases are final.
 type Provisioner struct {
 	inventories map[string]*inventory
 	join        *joinService
@@ -152,7 +152,17 @@ func (p *Provisioner) prepareRegion(ctx context.Context, launch *wire.Launch) er
 // ExtendLease does nothing: only a new leader calls it, with the deadline that the VM already has.
 func (p *Provisioner) ExtendLease(context.Context, string, time.Time) error { return nil }
 
-// StopGateway fails for a VM that an earlier leader started, until a listing has shown it.
+// AdoptGateway lets StopGateway confirm the stop of a VM that no listing shows.
+func (p *Provisioner) AdoptGateway(gatewayID, regionName string) {
+	provider, region := SplitRegion(regionName)
+	if known := p.inventories[provider]; known != nil {
+		if _, exists := known.getRecord(gatewayID); !exists {
+			known.setState(gatewayID, region, vmUnlisted)
+		}
+	}
+}
+
+// StopGateway fails for a VM that an earlier leader started, until it is adopted or a listing has shown it.
 func (p *Provisioner) StopGateway(ctx context.Context, gatewayID string) error {
 	p.join.revokeTokens(gatewayID)
 	ctx, cancel := context.WithTimeout(ctx, stopTimeout)

@@ -37,8 +37,10 @@ type PeerChanges struct {
 
 // Fleet holds the gateways of one job.
 type Fleet struct {
-	Regions  *Regions
-	Provider *Provider
+	// HasExactRecords means that no commit is missing from the restored records, so a silent gateway keeps its refund.
+	HasExactRecords bool
+	Regions         *Regions
+	Provider        *Provider
 	// UsesHostPool means that the quota of a region is the number of its connected hosts.
 	UsesHostPool bool
 
@@ -169,9 +171,6 @@ func (f *Fleet) StartGateway(
 func (f *Fleet) RestoreGateway(record *wire.GatewayRecord, account *ledger.Account) *Gateway {
 	g := f.addGateway(record, account)
 	g.isUnverified = g.state != Releasing
-	if g.state == Releasing {
-		account.AccrueVMTime(account.BillingDeadline())
-	}
 	record.UnmeteredBytes += int64(ClosingBytes) // The previous leader's last directives.
 	g.vm.hasUnsentExtension = g.IsServing() && f.clock.Now().Before(account.LeaseDeadline())
 	slices.SortStableFunc(f.gateways, func(a, b *Gateway) int {

@@ -281,11 +281,11 @@ func (g *Gateway) release() {
 		f.RemoveGateway(g)
 		return
 	}
-	wasUnverified := g.isUnverified
+	wasUnverified := g.isUnverified && !f.HasExactRecords
+	g.isUnverified = false
 	if wasUnverified {
 		// Lost records may have stopped the VM early and spent the refund.
 		g.Account.AccrueVMTime(g.Account.BillingDeadline())
-		g.isUnverified = false
 	}
 	f.owner.AbandonTasks(g)
 	if forfeit := g.Account.ForfeitGrant(); wasUnverified {

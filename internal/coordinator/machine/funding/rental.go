@@ -31,7 +31,7 @@ type CoordinatorRental struct {
 	// Name stands for the region in the job's bill.
 	Name string
 	Cost units.Money
-	// StartTime precedes every spend mark that this coordinator issues.
+	// StartTime precedes every spend mark that this coordinator and its predecessors issue.
 	StartTime time.Time
 	// PauseTime leaves the jobs enough time to release their gateways.
 	PauseTime time.Time
@@ -47,6 +47,28 @@ type CoordinatorRental struct {
 	WorkStoreURLs []string
 	// PendingEvents holds, by job ID, the request bodies that the renting client could not deliver to the webhook.
 	PendingEvents map[string][][]byte
+	// Standby has no name unless a job is to pay for another VM.
+	Standby StandbyCharge
+	// Takeover has no message for the first coordinator of its jobs.
+	Takeover Takeover
+}
+
+// StandbyCharge prepays the VM of a standby coordinator, which is rented once the bill of that job has it.
+type StandbyCharge struct {
+	Name, JobID string
+	Cost        units.Money
+	// EndTime is the latest time until which the VM is billed.
+	EndTime time.Time
+}
+
+// Takeover describes how a coordinator has succeeded another.
+type Takeover struct {
+	Time time.Time
+	// Message is that of an event, and unique.
+	Message   string
+	IsPlanned bool
+	// HasExactState means that the records hold every commit of the predecessor, which can commit no more.
+	HasExactState bool
 }
 
 // AddNextCost returns a cap that also covers the coordinator of a rerun, if requiredCost is stated.

@@ -23,7 +23,7 @@ const (
 // eventNames maps the kinds of the events that are sent to their names in a request.
 var eventNames = map[string]string{
 	"done": "done", "paused": "paused", "failed": "failed", "refused": "refused", "floor_missed": "will_miss_deadline",
-	"stop_unrecorded": "stop_unrecorded",
+	"stop_unrecorded": "stop_unrecorded", "coordinator_lost": "coordinator_lost",
 }
 
 // IsNotifiable reports whether events of the kind are sent.

@@ -36,11 +36,15 @@ func NewDetector(
 	return &Detector{fleet: f, ledger: l, checkpoint: checkpoint, inspectUnrecordedWork: inspectUnrecordedWork}
 }
 
-// FinishRestore sets the topology epoch of the restored records. Their forfeits may still lack a mark.
-func (d *Detector) FinishRestore(epoch uint64) {
+// FinishRestore sets the topology epoch of the restored records. Unless isExact says that no commit is missing from
+// them, each VM that is being released pays its whole lease, and their forfeits may still lack a mark.
+func (d *Detector) FinishRestore(epoch uint64, isExact bool) {
 	d.topologyEpoch = epoch
+	d.fleet.HasExactRecords = isExact
+	d.isSpendBounded = isExact
 	for _, g := range d.fleet.Gateways() {
-		if g.State() == fleet.Releasing {
+		if g.State() == fleet.Releasing && !isExact {
+			g.Account.AccrueVMTime(g.Account.BillingDeadline())
 			g.UnmarkedCharge = &fleet.UnmarkedCharge{IsReported: true}
 			d.checkpoint.RequireMark()
 		}

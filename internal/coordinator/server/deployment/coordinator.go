@@ -42,7 +42,8 @@ type CoordinatorConfig struct {
 	Bootstrap     bool
 	WorkStoreURL  string
 	Authority     *pki.Authority
-	// Remotes and SharesCredentials are as in coordinator.Config.
+	// Host, Remotes and SharesCredentials are as in coordinator.Config.
+	Host              coordinator.Host
 	Remotes           remote.File
 	SharesCredentials bool
 	machine.Supervision
@@ -135,7 +136,7 @@ func RunCoordinator(ctx context.Context, config CoordinatorConfig) error {
 	return server.Run(ctx, server.Config{
 		Coordinator: coordinator.Config{
 			ID: self.Id, Coordinators: peers, Authority: config.Authority, Provisioner: config.Provisioner, Logger: logger,
-			Remotes: config.Remotes, SharesCredentials: config.SharesCredentials,
+			Remotes: config.Remotes, SharesCredentials: config.SharesCredentials, Host: config.Host,
 			Machine: machine.Config{
 				Profile: config.Profile.Scale(config.Scale), WorkStoreURL: config.WorkStoreURL, LeaseDuration: config.Lease,
 				PacketOverhead: config.PacketOverhead, ChecksStoreIdentity: true, Rental: config.Rental,
