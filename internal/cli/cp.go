@@ -181,7 +181,7 @@ func (o *globalOptions) runJob(command *cobra.Command, spec *hopcopyv1.JobSpec, 
 	}
 	o.order = rentedcluster.Order{
 		Action: rentedcluster.ActionSubmit, Spec: spec, MaxCost: (*units.Money)(spec.MaxCostNanodollars),
-		RequestID: rand.Text(),
+		RequestID: rand.Text(), IsDetached: detach,
 	}
 	err = o.runWithConnection(command, localcloud.PurposeRunJobs, isOwnJob, func(jobs clusterConnection) error {
 		if err := uploadLists(command.Context(), jobs.Client, lists); err != nil {

@@ -82,6 +82,7 @@ func newJobResumeCommand(options *globalOptions) *cobra.Command {
 		action.follows = !*detach
 		options.order.MaxCost = (*units.Money)(maxCost.nanodollars)
 		options.order.RequestID = requestID
+		options.order.IsDetached = *detach
 	}
 	return command
 }

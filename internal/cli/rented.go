@@ -75,6 +75,10 @@ func (o *globalOptions) validateRentedJob(spec *hopcopyv1.JobSpec) error {
 				location.GetUrl(), location.GetRegion(), o.rented.Providers)
 		}
 	}
+	if !o.rented.Standby && slices.Contains(spec.GetRelayProviders(), rentedcluster.UnterminatedProvider) {
+		return fmt.Errorf("--relay-provider %s needs the setting standby = true, because its VMs have no termination time",
+			rentedcluster.UnterminatedProvider)
+	}
 	workStoreURLs := o.rented.ListWorkStoreURLs()
 	return cmp.Or(jobspec.Validate(spec, network, false), jobspec.CheckDestinationURLs(spec, workStoreURLs...))
 }

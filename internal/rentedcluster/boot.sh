@@ -13,7 +13,7 @@ until
     }' >hopcopy.gz && echo '{{.SHA256}}  hopcopy.gz' | sha256sum --check --quiet
 do sleep 0.1; done
 SCRIPT
-timeout {{.TimeoutSeconds}} sh receive.sh && gunzip hopcopy.gz && chmod +x hopcopy && ./hopcopy {{.Command}} <<'INVITATION'
+timeout {{.TimeoutSeconds}} sh receive.sh && gunzip --keep hopcopy.gz && chmod +x hopcopy && ./hopcopy {{.Command}} <<'INVITATION'
 {{.JoinToken}}
 {{.CertificatePEM}}
 INVITATION

@@ -25,6 +25,9 @@ const cleanupLockTimeout = 5 * time.Second
 // A provider that fails does not prevent the deletions at the others, but keeps the work buckets. So does a nil deletion.
 func (c *Cluster) DeleteResources(ctx context.Context, isForced bool, deletion *BucketDeletion) error {
 	deletesWorkBuckets := deletion != nil
+	if isForced {
+		c.recordRentalStops(ctx)
+	}
 	record, unlock, err := c.lockRecordForCleanup(ctx, isForced)
 	if err != nil {
 		return err
@@ -71,7 +74,7 @@ func (c *Cluster) lockRecordForCleanup(ctx context.Context, isForced bool) (*ren
 	if isForced && !c.isHandoffPending() { // A handoff to a deleted VM holds the lock until its timeout.
 		// The deletions under the lock repeat these, and report their errors.
 		drivers, _ := c.connectProviders(ctx)
-		_ = cloud.DeleteVMs(ctx, drivers, func(vm cloud.VM) bool { return !cloud.IsGateway(vm) }, c.Log)
+		_ = cloud.DeleteCoordinators(ctx, drivers, c.Log)
 		_ = cloud.DeleteVMs(ctx, drivers, cloud.IsGateway, c.Log)
 	}
 	fmt.Fprintln(c.Log, "Waiting for another hopcopy command of this machine; interrupt it to continue at once.")

@@ -1,4 +1,4 @@
-// Package rentedcluster runs a cluster for the duration of a job. Its one coordinator is a rented VM, so the user's
+// Package rentedcluster runs a cluster for the duration of a job. Its coordinator is a rented VM, so the user's
 // machine needs no inbound connection and may go to sleep. See journal/rented-coordinator.md.
 package rentedcluster
 
@@ -39,6 +39,8 @@ type Settings struct {
 	Lease               time.Duration `ini:"lease"`
 	ListInterval        time.Duration `ini:"list_interval"`
 	CoordinatorLifetime time.Duration `ini:"coordinator_lifetime"`
+	// Standby keeps a second VM that succeeds the coordinator.
+	Standby bool `ini:"standby"`
 }
 
 func (s *Settings) validate() error {
@@ -56,6 +58,14 @@ func (s *Settings) validate() error {
 			s.CoordinatorLifetime, maxLifetime)
 	}
 	return command.ValidateListInterval(s.ListInterval)
+}
+
+// countCoordinatorVMs returns how many VMs a rental has at a time.
+func (s *Settings) countCoordinatorVMs() int {
+	if s.Standby {
+		return 2
+	}
+	return 1
 }
 
 // Cluster is the user's side of a rented cluster.
@@ -87,6 +97,7 @@ func loadSettings(configPath string, log io.Writer) (*Cluster, error) {
 	c := &Cluster{
 		Settings: Settings{
 			Lease: cloud.DefaultLease, ListInterval: command.DefaultListInterval, CoordinatorLifetime: maxLifetime,
+			Standby: true,
 		},
 		Log:        log,
 		configPath: file.Path,

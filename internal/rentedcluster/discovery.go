@@ -14,7 +14,6 @@ import (
 )
 
 const (
-	coordinatorPrefix = "coordinator-"
 	// responseTimeout is how long a coordinator may neither answer nor write to the work store before it is deleted.
 	responseTimeout = 20 * time.Second
 	// stoppingTimeout is how long a command waits for a coordinator that answers, but is stopping.
@@ -154,25 +153,29 @@ func (f *coordinatorFinder) resolveRental(ctx context.Context) (serving *supervi
 	return nil, f.deleteCoordinator(ctx, record, driver)
 }
 
-// checkSilentCoordinator reports whether the coordinator of the record is gone, has never started, or is hung.
+// checkSilentCoordinator reports whether the coordinator of the record is gone, has never started, or is hung,
+// and no standby has taken over.
 func (f *coordinatorFinder) checkSilentCoordinator(
 	ctx context.Context, monitor *silenceMonitor, requestTime time.Time,
 ) (isDead bool, _ error) {
 	record := f.record
 	provider, region := cloud.SplitRegion(record.Region)
 	vms, err := f.listCoordinators(ctx, provider, region)
-	isListed := slices.ContainsFunc(vms, func(vm cloud.VM) bool { return vm.Name == record.Name })
-	if err != nil || !isListed || time.Now().After(record.TerminationTime) {
+	vms = slices.DeleteFunc(vms, func(vm cloud.VM) bool { return parseRentalName(vm.Name) != record.Name })
+	hasExpired := len(vms) == 1 && vms[0].Name == record.Name && time.Now().After(record.TerminationTime)
+	if err != nil || len(vms) == 0 || hasExpired {
 		return err == nil, err
 	}
 	switch liveness, err := f.readLiveness(ctx, record.Region); {
 	case err != nil:
 		return false, err
-	case record.Address != "":
-		return monitor.observeLiveness(liveness, requestTime, time.Now())
-	case liveness.Name == record.Name: // The command that rented it died after the handoff.
+	case liveness.Name == record.Name && liveness.Address != record.Address:
+		// A standby has taken over, or the command that rented the coordinator has died after the handoff.
+		monitor.firstReadTime = time.Time{}
 		record.Address = liveness.Address
 		return false, record.saveFile()
+	case record.Address != "":
+		return monitor.observeLiveness(liveness, requestTime, time.Now())
 	default:
 		return true, nil
 	}
@@ -231,10 +234,10 @@ func (f *coordinatorFinder) findOtherCoordinator(ctx context.Context) (name, reg
 				regions[0], provider, f.configPath, store.MetadataDirectory, formatRegistryName(regions[0]), err)
 		}
 		for _, vm := range vms {
-			if slices.Contains(f.record.EndedNames, vm.Name) {
+			if rentalName := parseRentalName(vm.Name); slices.Contains(f.record.EndedNames, rentalName) {
 				err = errors.Join(err, f.drivers[provider].DeleteVM(ctx, vm.Region, vm.Name))
-			} else if vm.Name != f.record.Name {
-				name, region = vm.Name, provider+":"+vm.Region
+			} else if rentalName != f.record.Name {
+				name, region = rentalName, provider+":"+vm.Region
 			}
 		}
 		if err != nil {
@@ -287,10 +290,10 @@ func (c *Cluster) checkSoleCoordinator(
 	return err
 }
 
-// deleteCoordinator deletes the VM of record, if it names one, and ends its rental.
+// deleteCoordinator deletes the VMs of record, if it names any, and ends its rental.
 func (c *Cluster) deleteCoordinator(ctx context.Context, record *rentalRecord, driver cloud.Driver) error {
 	if _, region := cloud.SplitRegion(record.Region); record.Name != "" {
-		if err := driver.DeleteVM(ctx, region, record.Name); err != nil {
+		if err := deleteRentalVMs(ctx, driver, region, record.Name, "", record.Name); err != nil {
 			return err
 		}
 	}

@@ -17,6 +17,8 @@ import (
 const (
 	// silenceTimeout is how long a call waits before it asks the provider whether the coordinator still exists.
 	silenceTimeout = 5 * time.Second
+	// orderTimeout replaces silenceTimeout for a call that waits for a spend mark.
+	orderTimeout = 30 * time.Second
 	// maxSilentCallCount gives a machine that has woken at least a minute to reconnect.
 	maxSilentCallCount = 12
 )
@@ -27,7 +29,8 @@ type fallbackJobService struct {
 	hopcopyv1connect.JobServiceClient
 	cluster *Cluster
 	// region is the coordinator's.
-	region string
+	region     string
+	attachment *attachment
 }
 
 func (s fallbackJobService) ListJobs(ctx context.Context, request *connect.Request[hopcopyv1.ListJobsRequest],
@@ -56,7 +59,46 @@ func (s fallbackJobService) retryOnSavedJobs(
 	if err != nil {
 		return nil, err
 	}
-	return call(savedJobService{jobs: jobs, coordinatorRegion: s.region})
+	return call(savedJobService{cluster: s.cluster, jobs: jobs, coordinatorRegion: s.region})
+}
+
+// callWithTimeout also reports whether call has failed without an answer, while ctx goes on.
+func callWithTimeout(
+	ctx context.Context, timeout time.Duration, call func(context.Context) (jobResponse, error),
+) (_ jobResponse, isSilent bool, _ error) {
+	callCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	response, err := call(callCtx)
+	hasTimedOut := callCtx.Err() != nil || connect.CodeOf(err) == connect.CodeDeadlineExceeded
+	return response, err != nil && hasTimedOut && ctx.Err() == nil, err
+}
+
+// sendOrder repeats the submit or the resume of the command, which its request ID makes idempotent, until a
+// coordinator answers.
+func (s fallbackJobService) sendOrder(
+	ctx context.Context, call func(context.Context) (jobResponse, error),
+) (jobResponse, error) {
+	for {
+		response, isSilent, err := callWithTimeout(ctx, orderTimeout, call)
+		if !isSilent {
+			return response, err
+		}
+		isServing, _, err := s.attachment.reconnect(ctx, "")
+		if !isServing && err == nil {
+			err = s.attachment.repeatOrder(ctx)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (s fallbackJobService) SubmitJob(
+	ctx context.Context, request *connect.Request[hopcopyv1.SubmitJobRequest],
+) (jobResponse, error) {
+	return s.sendOrder(ctx, func(ctx context.Context) (jobResponse, error) {
+		return s.JobServiceClient.SubmitJob(ctx, request)
+	})
 }
 
 func (s fallbackJobService) PauseJob(
@@ -71,7 +113,9 @@ func (s fallbackJobService) PauseJob(
 func (s fallbackJobService) ResumeJob(
 	ctx context.Context, request *connect.Request[hopcopyv1.ResumeJobRequest],
 ) (jobResponse, error) {
-	response, err := s.JobServiceClient.ResumeJob(ctx, request)
+	response, err := s.sendOrder(ctx, func(ctx context.Context) (jobResponse, error) {
+		return s.JobServiceClient.ResumeJob(ctx, request)
+	})
 	return s.retryOnSavedJobs(ctx, response, err, func(saved savedJobService) (jobResponse, error) {
 		return saved.ResumeJob(ctx, request)
 	})
@@ -91,18 +135,17 @@ func (s fallbackJobService) GetJob(
 ) (jobResponse, error) {
 	var cause error
 	for range maxSilentCallCount {
-		callCtx, cancel := context.WithTimeout(ctx, units.ConvertSeconds(request.Msg.GetWaitSeconds())+silenceTimeout)
-		response, err := s.JobServiceClient.GetJob(callCtx, request)
-		isSilent := err != nil && (callCtx.Err() != nil || connect.CodeOf(err) == connect.CodeDeadlineExceeded)
-		cancel()
-		if !isSilent || ctx.Err() != nil {
+		timeout := units.ConvertSeconds(request.Msg.GetWaitSeconds()) + silenceTimeout
+		response, isSilent, err := callWithTimeout(ctx, timeout, func(ctx context.Context) (jobResponse, error) {
+			return s.JobServiceClient.GetJob(ctx, request)
+		})
+		if !isSilent {
 			return s.retryOnSavedJobs(ctx, response, err, func(saved savedJobService) (jobResponse, error) {
 				return saved.GetJob(ctx, request)
 			})
 		}
-		isOwnJob := func(job *hopcopyv1.Job) bool { return job.GetId() == request.Msg.GetId() }
-		record, savedJobs, lookupErr := s.cluster.ensureCoordinator(ctx, Order{IsOwnJob: isOwnJob})
-		if record == nil && lookupErr == nil {
+		isServing, savedJobs, lookupErr := s.attachment.reconnect(ctx, request.Msg.GetId())
+		if !isServing && lookupErr == nil {
 			return savedJobService{jobs: savedJobs}.GetJob(ctx, request)
 		}
 		cause = cmp.Or(lookupErr, err)

@@ -59,22 +59,33 @@ type handoff struct {
 	Name, Address       string
 	// ClientID is the first client that is attached.
 	ClientID string
-	// Deadline is the VM's TerminationTime, or the earlier expiry of Credentials.
-	Deadline, TerminationTime time.Time
-	PrepaidCost               units.Money
-	AuthorityPEM              []byte
-	ProfileFiles              map[string][]byte
-	Credentials               []cloud.Credentials
+	tenure
+	PrepaidCost  units.Money
+	AuthorityPEM []byte
+	ProfileFiles map[string][]byte
+	Credentials  credentialSet
+	// RentalStartTime is funding.CoordinatorRental.StartTime. It is zero for a VM that continues no job by itself.
+	RentalStartTime time.Time
+	// Predecessor is zero unless the VM is a standby.
+	Predecessor predecessor
+	// LostName is that of the rental whose jobs an attached command continues on this VM, or empty.
+	LostName string
 }
 
-func formatBootScript(binary *cloud.Binary, joinToken string, certificatePEM []byte, powersOff bool) (string, error) {
+func (h *handoff) isStandby() bool { return h.Predecessor.Name != "" }
+
+// buildCoordinatorRequest returns the request of a VM in regionName, without its name and its termination time.
+func buildCoordinatorRequest(
+	driver cloud.Driver, binary *cloud.Binary, authority *pki.Authority, joinToken, regionName string,
+) (cloud.Request, error) {
 	var script strings.Builder
 	err := bootScript.Execute(&script, map[string]any{
 		"Port": cloud.CoordinatorPort, "Size": len(binary.Compressed), "SHA256": binary.SHA256, "Command": Command,
-		"TimeoutSeconds": handoffTimeout.Seconds(), "JoinToken": joinToken, "CertificatePEM": string(certificatePEM),
-		"PowersOff": powersOff,
+		"TimeoutSeconds": handoffTimeout.Seconds(), "JoinToken": joinToken,
+		"CertificatePEM": string(authority.CertificatePEM()), "PowersOff": driver.DeletesHaltedVMs(),
 	})
-	return script.String(), err
+	provider, region := cloud.SplitRegion(regionName)
+	return cloud.Request{Region: region, InstanceType: coordinatorTypes[provider], BootScript: script.String()}, err
 }
 
 // computeTokenProof returns the name in the certificate by which a new VM with publicKey proves that it has joinToken.
@@ -119,11 +130,12 @@ func sendMessage(ctx context.Context, address string, tlsConfig *tls.Config, mes
 	})
 }
 
-// sendHandoff gives a booting VM its binary, and then content if it has joinToken and the key of readIdentity.
+// sendHandoff gives the booting vm its binary, and then content if it has joinToken and the key on its console.
 func sendHandoff(ctx context.Context, credentials *pki.Credentials, joinToken string, binary *cloud.Binary,
-	content handoff, readIdentity func(context.Context) (cloud.Identity, error),
+	content handoff, driver cloud.Driver, vm cloud.VM,
 ) error {
-	ctx, cancel := context.WithTimeout(ctx, min(handoffTimeout, time.Until(content.Deadline)))
+	deadline := content.Credentials.limitByExpiry(content.TerminationTime)
+	ctx, cancel := context.WithTimeout(ctx, min(handoffTimeout, time.Until(deadline)))
 	defer cancel()
 	encoded, err := json.Marshal(content)
 	if err := cmp.Or(err, sendMessage(ctx, content.Address, nil, binary.Compressed)); err != nil {
@@ -131,7 +143,7 @@ func sendHandoff(ctx context.Context, credentials *pki.Credentials, joinToken st
 	}
 	identityCtx, cancelIdentity := context.WithTimeout(ctx, cloud.StartTimeout)
 	defer cancelIdentity()
-	identity, err := readIdentity(identityCtx)
+	identity, err := cloud.WaitForIdentity(identityCtx, driver, vm)
 	if err != nil {
 		return err
 	}

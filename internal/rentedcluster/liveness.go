@@ -19,8 +19,11 @@ const livenessInterval = 5 * time.Second
 // A livenessRecord is rewritten in the work store while a coordinator runs. It distinguishes an unreachable coordinator
 // from a hung one, and tells other machines where to connect.
 type livenessRecord struct {
-	Name            string      `json:"name"`
-	Address         string      `json:"address"`
+	// Name is that of the rental. Address and TerminationTime are those of the VM that leads it.
+	Name    string `json:"name"`
+	Address string `json:"address"`
+	// StartTime is handoff.RentalStartTime.
+	StartTime       time.Time   `json:"start_time"`
 	TerminationTime time.Time   `json:"termination_time"`
 	MonthlyBudget   units.Money `json:"monthly_budget_nanodollars"`
 	ProfileDigest   string      `json:"profile_digest"`
@@ -55,8 +58,8 @@ func startLivenessWriter(ctx context.Context, content handoff, logger *slog.Logg
 	writer := &livenessWriter{done: make(chan struct{})}
 	ctx, writer.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	liveness := livenessRecord{
-		Name: content.Name, Address: content.Address, TerminationTime: content.TerminationTime,
-		MonthlyBudget: content.Supervision.MonthlyBudget,
+		Name: parseRentalName(content.Name), Address: content.Address, TerminationTime: content.TerminationTime,
+		StartTime: content.RentalStartTime, MonthlyBudget: content.Supervision.MonthlyBudget,
 		ProfileDigest: jobProfile{files: content.ProfileFiles}.computeDigest(),
 	}
 	writeRecord := func() {

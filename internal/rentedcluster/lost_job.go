@@ -29,6 +29,11 @@ const (
 // isLost reports whether the spend mark of job, which ReadSavedJobs has returned, says that it is active.
 func isLost(job *hopcopyv1.Job) bool { return strings.HasSuffix(job.GetReason(), lostReason) }
 
+// wasInterrupted reports whether job, which may be nil, is paused only because its coordinator was lost.
+func wasInterrupted(job *hopcopyv1.Job) bool {
+	return IsUnfinished(job) && job.GetReason() == lostReason
+}
+
 // hasLostCleanup reports whether the coordinator of job was lost during its cancel. Another cancel completes that.
 func hasLostCleanup(job *hopcopyv1.Job) bool {
 	return isLost(job) && job.GetState() == hopcopyv1.JobState_JOB_STATE_CANCELED
@@ -47,6 +52,9 @@ func (c *Cluster) stopLostJob(ctx context.Context, mark *wire.Mark, saved *hopco
 	case hopcopyv1.JobState_JOB_STATE_FAILED:
 		job.State = mark.Outcome
 		job.Reason += stagedDataWarning + lostReason
+	case hopcopyv1.JobState_JOB_STATE_PAUSED:
+		job.State = mark.Outcome
+		job.Reason += "; " + lostReason
 	default:
 		job.State = machine.ChooseAbandonedState(job.Spec)
 		job.Reason = lostReason

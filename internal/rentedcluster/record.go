@@ -35,10 +35,16 @@ func computeRentalCost(lifetime time.Duration) units.Money {
 	return coordinatorPrice.ComputeCost(lifetime+cloud.DefaultShutdownTime) + setupCost
 }
 
+// computeAffordableLifetime is the inverse of computeRentalCost.
+func computeAffordableLifetime(cost units.Money) time.Duration {
+	return units.ConvertSeconds((cost-setupCost).USD()/float64(coordinatorPrice)*3600) - cloud.DefaultShutdownTime
+}
+
 // A rentalRecord is written before a coordinator is rented, so that the next command finds it whenever this one dies.
 type rentalRecord struct {
 	Version int `json:"version"`
-	// Name is empty if no coordinator may exist. Address is empty until it has received its handoff.
+	// Name is that of the rental, or empty if no coordinator may exist. Address is that of the VM that leads it, or
+	// empty until the first has received its handoff.
 	Name            string    `json:"name"`
 	Region          string    `json:"region"`
 	Address         string    `json:"address"`

@@ -44,3 +44,5 @@ func TestPaidCoordinatorIsNotChargedAgainAfterALaterOne(t *testing.T) {
 	endRental("coordinator-unpaid")
 	require.Positive(t, record.UnpaidCost)
 }
+
+func (emptyDriver) ListVMs(context.Context, ...string) ([]cloud.VM, error) { return nil, nil }

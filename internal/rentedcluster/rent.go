@@ -6,9 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"net"
 	"slices"
-	"strings"
 	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
@@ -47,6 +45,12 @@ type Order struct {
 	Confirm func(unfinished *hopcopyv1.Job, request quote.Request) error
 	// IsInteractive means that Confirm waits for the user, so other commands of this machine may run meanwhile.
 	IsInteractive bool
+	// IsDetached means that the command does not follow its job, and so renews no credentials.
+	IsDetached bool
+
+	// continuesLostJob is set for a command that was attached to a lost rental. lost is that rental's last record.
+	continuesLostJob bool
+	lost             livenessRecord
 }
 
 // findUnfinishedJob returns the element of jobs that the command continues, or nil.
@@ -94,16 +98,35 @@ func (s *Settings) chooseLifetime(unspentCap units.Money) time.Duration {
 	return min(max(units.ConvertSeconds(affordableHours*3600), minLifetime), s.CoordinatorLifetime)
 }
 
-// computeNextCost bounds the cost of the coordinator of a job whose cap is maxCost plus that cost.
+// chooseFirstStandbyLifetime makes a short job pay less, and the two VMs of a long one end at different times.
+func chooseFirstStandbyLifetime(coordinatorLifetime time.Duration) time.Duration {
+	return coordinatorLifetime / 2
+}
+
+// computeStandbyCost returns what the first standby of a coordinator with lifetime costs at most.
+func (s *Settings) computeStandbyCost(lifetime time.Duration) units.Money {
+	if !s.Standby {
+		return 0
+	}
+	return computeRentalCost(chooseFirstStandbyLifetime(lifetime))
+}
+
+// computeFirstCost returns the cost of the coordinator and the first standby of a job with unspentCap.
+func (s *Settings) computeFirstCost(unspentCap units.Money) units.Money {
+	lifetime := s.chooseLifetime(unspentCap)
+	return computeRentalCost(lifetime) + s.computeStandbyCost(lifetime)
+}
+
+// computeNextCost bounds computeFirstCost for a job whose cap is maxCost plus that cost.
 func (s *Settings) computeNextCost(maxCost units.Money) units.Money {
-	return computeRentalCost(s.chooseLifetime(maxCost + computeRentalCost(maxLifetime)))
+	return s.computeFirstCost(maxCost + s.computeFirstCost(units.MaxMoney))
 }
 
 // ApplyToQuote adds the coordinator's cost and the lease to request, which has its spec and its profile.
 // It also removes the relay regions of other providers.
 func (s *Settings) ApplyToQuote(request *quote.Request) {
 	maxCost := cmp.Or(units.Money(request.Spec.GetMaxCostNanodollars()), units.MaxMoney)
-	request.Spent = computeRentalCost(s.chooseLifetime(maxCost))
+	request.Spent = s.computeFirstCost(maxCost)
 	request.Lease = s.Lease + cloud.DefaultShutdownTime
 	request.Profile = request.Profile.EditRegions(func(region *profile.Region) {
 		provider, _ := cloud.SplitRegion(region.Name)
@@ -141,17 +164,18 @@ func (c *Cluster) rentCoordinator(
 	maxCost := order.resolveMaxCost(unfinished)
 	spent := units.Money(unfinished.GetSpentNanodollars())
 	unspentBudget := jobs.computeUnspentBudget(c.Supervision.MonthlyBudget)
-	lifetime, err := c.limitLifetime(ctx, c.chooseLifetime(min(maxCost-spent, unspentBudget)), drivers)
+	lifetime, err := c.limitLifetime(ctx, c.chooseLifetime(min(maxCost-spent, unspentBudget)), drivers, order.IsDetached)
 	if err != nil {
 		return err
 	}
 	spec := cmp.Or(order.Spec, unfinished.GetSpec())
 	region := spec.GetSource().GetRegion()
 	content := handoff{
-		Settings: c.Settings, Name: coordinatorPrefix + strings.ToLower(rand.Text()[:12]), AuthorityPEM: c.authority.PEM(),
+		Settings: c.Settings, Name: generateRentalName(), AuthorityPEM: c.authority.PEM(),
 		PrepaidCost: record.UnpaidCost + computeRentalCost(lifetime), ClientID: c.clientID,
 		Supervision: c.Supervision, ExternalSpend: jobs.sumMonthlySpend(region), WorkStore: WorkStore{Region: region},
 		ProfileFiles: resolved.files, PendingEvents: record.groupPendingEvents(),
+		LostName: order.lost.Name, RentalStartTime: order.lost.StartTime,
 	}
 	binary, err := cloud.LoadBinary(c.GatewayBinary)
 	if err != nil {
@@ -159,7 +183,11 @@ func (c *Cluster) rentCoordinator(
 	}
 	terms := funding.NewTerms(order.Profile, c.Lease).
 		ApplyRental(funding.Rental{ShutdownTime: cloud.DefaultShutdownTime, BootBytes: binary.ComputeDownloadBytes()})
-	required := content.PrepaidCost
+	firstCost := content.PrepaidCost
+	if order.Action != ActionCancel {
+		firstCost += c.computeStandbyCost(lifetime)
+	}
+	required := firstCost
 	if order.Spec != nil {
 		// Without it, the coordinator would refuse the job at once.
 		required += terms.CoverFilters(order.Spec).ComputeMinBudget(order.Spec)
@@ -178,7 +206,7 @@ func (c *Cluster) rentCoordinator(
 		}
 	}
 	request := c.buildQuoteRequest(order, jobs, unfinished)
-	request.Spent = content.PrepaidCost
+	request.Spent = firstCost
 	request.BootCost = terms.Allowances.VM.BootCost
 	if err := order.Confirm(unfinished, request); err != nil {
 		return err
@@ -267,23 +295,17 @@ func (c *Cluster) startCoordinator(ctx context.Context, record *rentalRecord, dr
 	}
 	record.StartTime = time.Now()
 	record.TerminationTime = record.StartTime.Add(lifetime)
-	content.TerminationTime = record.TerminationTime
-	content.Deadline = record.TerminationTime
-	credentials, err := exportCredentials(ctx, drivers)
-	if err != nil {
+	content.tenure = tenure{lifetime, record.TerminationTime}
+	var err error
+	if content.Credentials, err = exportCredentials(ctx, drivers); err != nil {
 		return err
-	}
-	for _, exported := range credentials {
-		content.Credentials = append(content.Credentials, exported)
-		if !exported.Expiry.IsZero() && exported.Expiry.Before(content.Deadline) {
-			content.Deadline = exported.Expiry
-		}
 	}
 	joinToken := rand.Text()
-	script, err := formatBootScript(binary, joinToken, c.authority.CertificatePEM(), driver.DeletesHaltedVMs())
+	request, err := buildCoordinatorRequest(driver, binary, c.authority, joinToken, content.WorkStore.Region)
 	if err != nil {
 		return err
 	}
+	request.Name, request.TerminationTime = content.Name, record.TerminationTime
 	record.Name = content.Name
 	record.MonthlyBudget = content.Supervision.MonthlyBudget
 	record.ProfileDigest = jobProfile{files: content.ProfileFiles}.computeDigest()
@@ -291,10 +313,11 @@ func (c *Cluster) startCoordinator(ctx context.Context, record *rentalRecord, dr
 	if err := record.saveFile(); err != nil {
 		return err
 	}
-	vm, err := c.rentVM(ctx, driver, cloud.Request{
-		Name: record.Name, Region: region, InstanceType: coordinatorTypes[provider], BootScript: script,
-		TerminationTime: record.TerminationTime,
+	cancelNotice := context.AfterFunc(ctx, func() {
+		fmt.Fprintf(c.Log, "Interrupted; waiting for the creation of VM %s, to delete it.\n", request.Name)
 	})
+	vm, err := rentVM(ctx, driver, request)
+	cancelNotice()
 	if errors.Is(err, provision.ErrNoCapacity) {
 		record.Name = ""
 	}
@@ -307,9 +330,8 @@ func (c *Cluster) startCoordinator(ctx context.Context, record *rentalRecord, dr
 	if err := prepareHandoff(); err != nil {
 		return err
 	}
-	content.Address = net.JoinHostPort(vm.Address, fmt.Sprint(cloud.CoordinatorPort))
-	readIdentity := func(ctx context.Context) (cloud.Identity, error) { return cloud.WaitForIdentity(ctx, driver, vm) }
-	if err := sendHandoff(ctx, c.credentials, joinToken, binary, content, readIdentity); err != nil {
+	content.Address = formatCoordinatorAddress(vm)
+	if err := sendHandoff(ctx, c.credentials, joinToken, binary, content, driver, vm); err != nil {
 		return err
 	}
 	if err := c.waitForCoordinator(ctx, content.Address); err != nil {
@@ -320,10 +342,7 @@ func (c *Cluster) startCoordinator(ctx context.Context, record *rentalRecord, dr
 }
 
 // rentVM waits for the provider's answer even if ctx ends, because a deletion must not overtake the creation.
-func (c *Cluster) rentVM(ctx context.Context, driver cloud.Driver, request cloud.Request) (cloud.VM, error) {
-	defer context.AfterFunc(ctx, func() {
-		fmt.Fprintf(c.Log, "Interrupted; waiting for the creation of VM %s, to delete it.\n", request.Name)
-	})()
+func rentVM(ctx context.Context, driver cloud.Driver, request cloud.Request) (cloud.VM, error) {
 	startCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cloud.StartTimeout)
 	defer cancel()
 	vm, err := cloud.RentVM(startCtx, driver, request)
@@ -333,36 +352,23 @@ func (c *Cluster) rentVM(ctx context.Context, driver cloud.Driver, request cloud
 	return vm, cmp.Or(err, ctx.Err())
 }
 
-// exportCredentials returns the credentials of drivers by provider.
-func exportCredentials(ctx context.Context, drivers map[string]cloud.Driver) (map[string]cloud.Credentials, error) {
-	credentials := map[string]cloud.Credentials{}
-	for provider, driver := range drivers {
-		exported, err := driver.ExportCredentials(ctx)
-		if err != nil {
-			return nil, fmt.Errorf("credentials for %s: %w", provider, err)
-		}
-		credentials[provider] = exported
-	}
-	return credentials, nil
-}
-
-// limitLifetime shortens lifetime to the first expiry of the credentials, so that no job pays for unusable time.
+// limitLifetime shortens lifetime to the first expiry of the credentials if the command isDetached, so that no job
+// pays for unusable time.
 func (c *Cluster) limitLifetime(
-	ctx context.Context, lifetime time.Duration, drivers map[string]cloud.Driver,
+	ctx context.Context, lifetime time.Duration, drivers map[string]cloud.Driver, isDetached bool,
 ) (time.Duration, error) {
 	credentials, err := exportCredentials(ctx, drivers)
 	limit := lifetime
-	for provider, exported := range credentials {
-		switch remaining := time.Until(exported.Expiry); {
-		case exported.Expiry.IsZero() || remaining >= lifetime:
-		case remaining <= 0:
-			return 0, fmt.Errorf("the credentials for %s expired at %s", provider, exported.Expiry.Format(time.RFC3339))
-		default:
-			limit = min(limit, remaining)
-			fmt.Fprintf(c.Log,
-				"Warning: the credentials for %s expire in %v; the job pauses before that, until cp runs again.\n",
-				provider, remaining.Round(time.Minute))
+	for provider, expiry := range credentials.listExpiries() {
+		remaining := time.Until(expiry)
+		if remaining <= 0 {
+			return 0, fmt.Errorf("the credentials for %s expired at %s", provider, expiry.Format(time.RFC3339))
 		}
+		if isDetached {
+			limit = min(limit, remaining)
+		}
+		fmt.Fprintf(c.Log, "Warning: the credentials for %s expire in %v; the job pauses before that, unless a cp or "+
+			"'job wait' is attached to renew them.\n", provider, remaining.Round(time.Minute))
 	}
 	return limit, err
 }

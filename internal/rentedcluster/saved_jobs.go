@@ -157,10 +157,12 @@ func (c *Cluster) endSavedJob(ctx context.Context, job *hopcopyv1.Job, reason st
 	return coordinator.WriteFinalMarks(ctx, c.getWorkStoreURL(job.GetSpec().GetSource().GetRegion()), job)
 }
 
-// savedJobService answers the calls that change no job.
+// savedJobService answers the calls that need no coordinator.
 type savedJobService struct {
 	hopcopyv1connect.UnimplementedJobServiceHandler
-	jobs SavedJobs
+	// cluster is needed only by PauseJob.
+	cluster *Cluster
+	jobs    SavedJobs
 	// coordinatorRegion is that of a running coordinator, which has none of jobs, or empty.
 	coordinatorRegion string
 }
@@ -190,9 +192,17 @@ func (s savedJobService) GetJob(
 	return s.findJob(request.Msg.GetId())
 }
 
+// PauseJob records the pause of a lost job, which an attached command would otherwise continue.
 func (s savedJobService) PauseJob(
-	_ context.Context, request *connect.Request[hopcopyv1.JobReference],
+	ctx context.Context, request *connect.Request[hopcopyv1.JobReference],
 ) (jobResponse, error) {
+	if job := s.jobs.findJob(request.Msg.GetId()); wasInterrupted(job) {
+		job.Reason = "paused on request"
+		url := s.cluster.getWorkStoreURL(job.GetSpec().GetSource().GetRegion())
+		if err := coordinator.WriteFinalMarks(ctx, url, job); err != nil {
+			return nil, fmt.Errorf("record the pause of job %s: %w", job.GetId(), err)
+		}
+	}
 	return s.findJob(request.Msg.GetId())
 }
 

@@ -1,6 +1,7 @@
 package rentedcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +11,6 @@ import (
 	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
-	"github.com/hopcopy/hopcopy/internal/client"
 	"github.com/hopcopy/hopcopy/internal/coordinator"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/funding"
 	"github.com/hopcopy/hopcopy/internal/coordinator/server"
@@ -19,111 +19,139 @@ import (
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
 	"github.com/hopcopy/hopcopy/internal/provision/cloud"
 	"github.com/hopcopy/hopcopy/internal/provision/providers"
+	"github.com/hopcopy/hopcopy/internal/rentedcluster/mirror"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
 const (
-	// memoryDirectory is a tmpfs.
-	memoryDirectory = "/dev/shm"
-	// dataDirectory is relative to the working directory.
+	// dataDirectory and binaryName, which the boot script has written, are relative to the working directory.
 	dataDirectory = "state"
+	binaryName    = "hopcopy.gz"
 	// selfDeletionLead lets the coordinator delete its own VM before its credentials expire.
 	selfDeletionLead = time.Minute
 )
 
-// Serve runs on a coordinator's VM. It receives its handoff, runs jobs until none is active, saves its state,
-// and deletes every VM of the cluster, its own last. pendingJoin is the input that the boot script provides.
+// Serve runs on the VM of a coordinator or a standby. It receives its handoff, leads when it is its turn, and deletes
+// its own VM last. pendingJoin is the input that the boot script provides.
 func Serve(ctx context.Context, pendingJoin string, logger *slog.Logger) error {
 	content, err := receiveHandoff(ctx, pendingJoin, os.Stdout)
 	if err != nil {
 		return err
 	}
-	authority, err := pki.ParseAuthority(content.AuthorityPEM)
-	if err := errors.Join(err, installCredentials(content.Credentials)); err != nil {
+	content.RentalStartTime = cmp.Or(content.RentalStartTime, time.Now())
+	h := &host{content: content, logger: logger}
+	h.authority, err = pki.ParseAuthority(content.AuthorityPEM)
+	compressed, readErr := os.ReadFile(binaryName)
+	if err := errors.Join(err, readErr, h.credentials.installCredentials(content.Credentials)); err != nil {
 		return err
 	}
-	drivers, err := providers.ConnectAll(ctx, content.Settings.Providers, authority.DeriveClusterID())
+	h.binary = cloud.NewBinary(compressed)
+	drivers, err := providers.ConnectAll(ctx, content.Settings.Providers, h.authority.DeriveClusterID())
 	if err != nil {
 		return err
 	}
 	provider, region := cloud.SplitRegion(content.WorkStore.Region)
-	drivers[provider] = reservingDriver{drivers[provider], content.WorkStore.Region}
-	if err := coordinator.CheckWorkStoreOwner(ctx, content.WorkStore.URL, authority.DeriveClusterID()); err != nil {
-		return errors.Join(err, drivers[provider].DeleteVM(context.WithoutCancel(ctx), region, content.Name))
+	h.driver, h.region = drivers[provider], region
+	drivers[provider] = reservingDriver{h.driver, content.WorkStore.Region, content.Settings.countCoordinatorVMs()}
+	var records map[string][]byte
+	if content.isStandby() {
+		records, err = h.waitForPromotion(ctx)
+	} else {
+		err = coordinator.CheckWorkStoreOwner(ctx, content.WorkStore.URL, h.authority.DeriveClusterID())
 	}
+	if content.LostName != "" {
+		message := fmt.Sprintf("%s was lost; an attached command has rented %s", content.LostName, content.Name)
+		h.takeover = funding.Takeover{Time: time.Now(), Message: message}
+	}
+	if err == nil {
+		err = h.leadRental(ctx, drivers, records)
+	}
+	logger.Info("deleting this VM", "cause", err)
+	return h.driver.DeleteVM(context.WithoutCancel(ctx), region, content.Name)
+}
+
+// leadRental runs jobs until none is active, saves the state, and deletes every other VM of the cluster. If it fails
+// while it has a standby, it leaves all that to the standby. records are those of a predecessor, or nil.
+func (h *host) leadRental(ctx context.Context, drivers map[string]cloud.Driver, records map[string][]byte) error {
+	ctx, stopPings := context.WithCancel(ctx)
+	defer stopPings()
+	runCtx, stop := context.WithCancel(ctx)
+	defer stop()
+	h.keeper = newStandbyKeeper(h)
+	liveness := startLivenessWriter(ctx, h.content, h.logger)
+	defer liveness.stopWrites()
+	h.primary = mirror.NewPrimary(ctx, mirror.PrimaryConfig{
+		Records: records, ExportMemory: h.exportMemory, Logger: h.logger, OnSuperseded: func() { liveness.cancel(); stop() },
+	})
 	deleteGateways := trackGateways(drivers)
-	liveness := startLivenessWriter(ctx, content, logger)
-	jobs, err := runCoordinator(ctx, content, authority, drivers, liveness, logger)
+	if driver := drivers[UnterminatedProvider]; driver != nil {
+		guarded := &guardedDriver{Driver: driver, getAvailability: h.keeper.getAvailability}
+		drivers[UnterminatedProvider] = guarded
+		go guarded.deleteUnguardedVMs(runCtx, os.Stderr)
+	}
+	clientCredentials, err := h.issueCredentials(pki.RoleClient)
+	if err != nil {
+		return err
+	}
+	h.supervisor = newSupervisor(h, clientCredentials)
+	standbyNames := make(chan string, 1)
+	go func() { standbyNames <- h.keeper.run(runCtx) }()
+	jobs, err := h.runCoordinator(runCtx, drivers)
+	hasFailed := err != nil || runCtx.Err() != nil
+	stop()
+	if hasFailed && h.GetStandby() != nil {
+		return cmp.Or(err, h.primary.Synchronize(), ctx.Err())
+	}
 	liveness.reportStopping()
-	closePort, portErr := serveStoppingStatus(content, authority)
+	closePort, portErr := serveStoppingStatus(h.content, h.authority)
+	defer closePort()
 	if portErr != nil {
-		logger.Error("reopening the coordinator's port failed", "error", portErr)
+		h.logger.Error("reopening the coordinator's port failed", "error", portErr)
+	}
+	h.isStopping.Store(true)
+	if err := h.primary.Synchronize(); err != nil {
+		return err
 	}
 	ctx = context.WithoutCancel(ctx)
 	if err == nil {
-		err = saveFinalState(ctx, content, authority, jobs)
+		err = h.saveFinalState(ctx, jobs)
 	}
 	if err != nil {
-		logger.Error("the coordinator failed", "error", err)
+		h.logger.Error("the coordinator failed", "error", err)
 	}
-	if err := deleteGateways(ctx, content.Deadline.Add(-selfDeletionLead), os.Stderr); err != nil {
-		logger.Error("deleting the gateways failed", "error", err)
+	deadline := h.computeDeadline().Add(-selfDeletionLead)
+	if err := deleteGateways(ctx, deadline, os.Stderr); err != nil {
+		h.logger.Error("deleting the gateways failed", "error", err)
 	}
-	liveness.stopWrites()
-	closePort()
-	return drivers[provider].DeleteVM(ctx, region, content.Name)
-}
-
-func installCredentials(credentials []cloud.Credentials) (err error) {
-	for _, exported := range credentials {
-		for name, value := range exported.Variables {
-			if value != "" {
-				err = errors.Join(err, os.Setenv(name, value))
-			}
-		}
-		for name, content := range exported.Files {
-			path := filepath.Join(memoryDirectory, name)
-			err = errors.Join(err, os.WriteFile(path, content, 0o600), os.Setenv(name, path))
-		}
+	standbyName := <-standbyNames
+	if err := h.primary.ReleaseStandby(); err != nil || standbyName == "" {
+		return err
 	}
-	return err
+	ctx, cancel := context.WithTimeout(ctx, max(time.Until(deadline), selfDeletionLead/2))
+	defer cancel()
+	return h.deleteOtherVMs(ctx, standbyName)
 }
 
 // runCoordinator returns the jobs as the last term has left them.
-func runCoordinator(ctx context.Context, content handoff, authority *pki.Authority, drivers map[string]cloud.Driver,
-	liveness *livenessWriter, logger *slog.Logger,
-) ([]*hopcopyv1.Job, error) {
+func (h *host) runCoordinator(ctx context.Context, drivers map[string]cloud.Driver) ([]*hopcopyv1.Job, error) {
+	content := h.content
 	network, profileErr := profile.ParseFiles(content.ProfileFiles)
-	binary, binaryErr := cloud.LoadBinary("")
-	directory, pathErr := filepath.Abs(dataDirectory)
-	credentials, issueErr := authority.IssueCredentials(pki.Identity{Role: pki.RoleClient, Name: content.Name})
-	if err := errors.Join(profileErr, binaryErr, pathErr, issueErr, restoreState(ctx, content, directory)); err != nil {
+	directory, err := filepath.Abs(dataDirectory)
+	if err == nil && !content.isStandby() {
+		err = restoreState(ctx, content, directory)
+	}
+	if err := errors.Join(profileErr, err); err != nil {
 		return nil, err
 	}
-	owner := &supervisor{
-		jobs:   client.New([]string{fmt.Sprint("127.0.0.1:", cloud.CoordinatorPort)}, credentials, nil),
-		logger: logger, heartbeats: map[string]time.Time{content.ClientID: time.Now()},
-		recordPayment: func(ctx context.Context) error {
-			return addPaidName(ctx, content.WorkStore.URL, content.Name)
-		},
-		name: content.Name, renterID: content.ClientID, hasWebhook: content.Supervision.WebhookURL != "",
-	}
-	pauseLead := min(maxPauseLead, time.Until(content.Deadline)/2)
 	config := deployment.CoordinatorConfig{
 		Addresses: []string{content.Address}, Number: 1, ListenAddress: fmt.Sprint(":", cloud.CoordinatorPort),
-		DataDirectory: directory, Bootstrap: true, WorkStoreURL: content.WorkStore.URL, Authority: authority,
+		DataDirectory: directory, Bootstrap: true, WorkStoreURL: content.WorkStore.URL, Authority: h.authority,
 		Profile: network.KeepNetworkClasses(deployment.CloudNetworkClasses), Scale: 1, Lease: content.Settings.Lease,
-		Rental: funding.Rental{Coordinator: funding.CoordinatorRental{
-			Name: content.Name, Cost: content.PrepaidCost, PauseTime: content.Deadline.Add(-pauseLead),
-			ComputeNextCost: content.Settings.computeNextCost, ExternalSpend: content.ExternalSpend, StartTime: time.Now(),
-			ExternalEndedJobIDs: content.ExternalEndedJobIDs, PendingEvents: content.PendingEvents,
-			WorkStoreURLs: content.Settings.ListWorkStoreURLs(), EndTime: content.TerminationTime.Add(cloud.DefaultShutdownTime),
-		}},
-		Supervision: content.Supervision,
-		Routes:      []server.Route{{Path: statusPath, Handler: owner, Role: pki.RoleClient}},
-		Logger:      logger,
+		Host: h, Rental: funding.Rental{Coordinator: h.GetRental()}, Supervision: content.Supervision,
+		Routes: []server.Route{{Path: statusPath, Handler: h.supervisor, Role: pki.RoleClient}},
+		Logger: h.logger,
 	}
-	config.UseClouds(drivers, binary, content.Settings.ListInterval)
+	config.UseClouds(drivers, h.binary, content.Settings.ListInterval)
 	runCtx, stop := context.WithCancel(ctx)
 	result := make(chan error)
 	go func() {
@@ -131,30 +159,29 @@ func runCoordinator(ctx context.Context, content handoff, authority *pki.Authori
 		stop()
 		result <- err
 	}()
-	jobs := owner.waitUntilIdle(runCtx, content.Deadline.Add(-pauseLead/2))
-	liveness.reportStopping()
+	jobs := h.supervisor.waitUntilIdle(runCtx)
 	stop()
 	if err := <-result; err != nil && !errors.Is(err, context.Canceled) {
 		return nil, err
 	}
-	if !owner.hasLed() {
+	if !h.supervisor.hasLed() {
 		return nil, errors.New("no term has led, so the saved state is kept")
 	}
 	return jobs, nil
 }
 
 // saveFinalState waits out an outage of the work store for as long as the VM is prepaid.
-func saveFinalState(ctx context.Context, content handoff, authority *pki.Authority, jobs []*hopcopyv1.Job) error {
-	saveCtx, cancel := context.WithTimeout(ctx, max(time.Until(content.Deadline)-maxPauseLead/2, time.Minute))
+func (h *host) saveFinalState(ctx context.Context, jobs []*hopcopyv1.Job) error {
+	saveCtx, cancel := context.WithTimeout(ctx, max(time.Until(h.computeDeadline())-maxPauseLead/2, time.Minute))
 	defer cancel()
 	isOutage := func(err error) bool { return errors.Is(err, store.ErrOutage) }
 	return cloud.RetryWhile(saveCtx, isOutage, func() error {
-		url := content.WorkStore.URL
-		if err := coordinator.CheckWorkStoreOwner(saveCtx, url, authority.DeriveClusterID()); err != nil {
+		url := h.content.WorkStore.URL
+		if err := coordinator.CheckWorkStoreOwner(saveCtx, url, h.authority.DeriveClusterID()); err != nil {
 			return err
 		}
 		// The coordinator may have failed to write a job's last mark, which clients would take for a lost job.
 		markErr := coordinator.WriteFinalMarks(saveCtx, url, jobs...)
-		return errors.Join(markErr, saveState(saveCtx, content, dataDirectory, jobs))
+		return errors.Join(markErr, saveState(saveCtx, h.content, dataDirectory, jobs))
 	})
 }

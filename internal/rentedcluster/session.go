@@ -1,6 +1,7 @@
 package rentedcluster
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -15,7 +16,6 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/api/hopcopy/v1/hopcopyv1connect"
-	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/client"
 	"github.com/hopcopy/hopcopy/internal/pki"
 	"github.com/hopcopy/hopcopy/internal/plan/quote"
@@ -28,12 +28,20 @@ const (
 	maxRentalAttemptCount = 3
 )
 
-// sendHeartbeat calls one of the paths of a supervisor.
-func (c *Cluster) sendHeartbeat(ctx context.Context, address, path string) (status supervisorStatus, _ error) {
+func (c *Cluster) sendHeartbeat(ctx context.Context, address, path string) (supervisorStatus, error) {
+	return c.callSupervisor(ctx, address, path, nil)
+}
+
+// callSupervisor calls one of the paths of a supervisor. renewed may be nil.
+func (c *Cluster) callSupervisor(
+	ctx context.Context, address, path string, renewed credentialSet,
+) (status supervisorStatus, _ error) {
 	if address == "" {
 		return status, errNoCoordinator
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+path+"?"+c.clientID, nil)
+	body, _ := json.Marshal(renewed) // No field can fail to encode.
+	url := "https://" + address + path + "?" + c.clientID
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
 	if err != nil {
 		return status, err
 	}
@@ -72,7 +80,7 @@ func (c *Cluster) RunWithConnection(ctx context.Context, order Order, run func(C
 		return err
 	} else if record == nil {
 		return run(Connection{Client: &client.Client{
-			JobServiceClient:   savedJobService{jobs: savedJobs},
+			JobServiceClient:   savedJobService{cluster: c, jobs: savedJobs},
 			TokenServiceClient: wireconnect.UnimplementedTokenServiceHandler{},
 		}})
 	}
@@ -93,13 +101,13 @@ func (c *Cluster) RunWithConnection(ctx context.Context, order Order, run func(C
 	remote := client.New([]string{record.Address}, c.credentials, nil)
 	defer remote.Close()
 	ownJobs := remote.JobServiceClient
-	remote.JobServiceClient = fallbackJobService{JobServiceClient: ownJobs, cluster: c, region: record.Region}
+	attached := newAttachment(c, order, record, remote)
+	remote.JobServiceClient = fallbackJobService{
+		JobServiceClient: ownJobs, cluster: c, region: record.Region, attachment: attached,
+	}
 	heartbeatCtx, stopHeartbeats := context.WithCancel(ctx)
-	go func(address string) {
-		for concurrent.Sleep(heartbeatCtx, heartbeatInterval) == nil {
-			_, _ = c.sendHeartbeat(heartbeatCtx, address, attachPath) // The calls of run fail too.
-		}
-	}(record.Address)
+	defer stopHeartbeats()
+	go attached.sendHeartbeats(heartbeatCtx)
 	if order.Action != ActionRead && !record.isRentedByCommand {
 		err = c.waitForRenter(ctx, record.Address)
 	}
@@ -109,7 +117,9 @@ func (c *Cluster) RunWithConnection(ctx context.Context, order Order, run func(C
 	if err == nil {
 		err = run(Connection{Client: remote, Address: record.Address, CACertificatePEM: c.authority.CertificatePEM()})
 	}
-	stopHeartbeats()
+	if err == nil && maySpend && order.IsDetached {
+		err = attached.waitForStandby(ctx)
+	}
 	return err
 }
 
@@ -240,6 +250,12 @@ func (c *Cluster) findOrRentCoordinator(
 		return record, nil, nil
 	}
 	savedJobs := history.jobs
+	if order.continuesLostJob {
+		if isRented, err := c.replaceLostCoordinator(ctx, record, order, savedJobs); isRented || err != nil {
+			return record, nil, err
+		}
+		order.Action = ActionRead
+	}
 	if err := c.reportSavedEvents(ctx, record, history); err != nil || order.Action == ActionRead {
 		return nil, savedJobs, err
 	}
@@ -279,6 +295,12 @@ func (c *Cluster) checkJobProviders(order Order, unfinished *hopcopyv1.Job) erro
 	return nil
 }
 
+func (c *Cluster) sendRelease(ctx context.Context, address string) (supervisorStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	return c.sendHeartbeat(ctx, address, releasePath)
+}
+
 // releaseCoordinator lets a coordinator without an active job stop at once, and waits for its deletion.
 func (c *Cluster) releaseCoordinator(ctx context.Context) error {
 	record, unlock, err := c.lockRecord(ctx)
@@ -289,7 +311,13 @@ func (c *Cluster) releaseCoordinator(ctx context.Context) error {
 	if record.Address == "" {
 		return nil
 	}
-	status, err := c.sendHeartbeat(ctx, record.Address, releasePath)
+	status, err := c.sendRelease(ctx, record.Address)
+	if err != nil { // A standby may have taken over.
+		var found *supervisorStatus
+		if found, _, err = c.findCoordinator(ctx, record, statusPath, responseTimeout); found != nil {
+			status, err = c.sendRelease(ctx, record.Address)
+		}
+	}
 	if !status.IsStopping {
 		return err
 	}

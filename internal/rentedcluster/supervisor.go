@@ -3,7 +3,7 @@ package rentedcluster
 import (
 	"context"
 	"encoding/json"
-	"log/slog"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -14,10 +14,14 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
+	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/client"
+	"github.com/hopcopy/hopcopy/internal/pki"
+	"github.com/hopcopy/hopcopy/internal/provision/cloud"
+	"github.com/hopcopy/hopcopy/internal/rentedcluster/mirror"
 )
 
-// The paths of a supervisor. A client's ID is the query of its request.
+// The paths of a supervisor. A client's ID is the query of its request, whose body may be a renewed credentialSet.
 const (
 	statusPath  = "/rental/"
 	attachPath  = statusPath + "attach"
@@ -30,37 +34,55 @@ const (
 	clientTimeout = 3 * heartbeatInterval
 	// notificationTimeout is how long undelivered events keep an idle coordinator. The next one retries them.
 	notificationTimeout = 70 * time.Second
-	// maxPauseLead lets the jobs drain and all VMs be deleted before the deadline.
-	maxPauseLead = 10 * time.Minute
 )
 
 type supervisorStatus struct {
 	HasActiveJob, HasPendingNotification, IsStopping bool
 	// AwaitsRenter means that the command that rented the coordinator has yet to start the job that pays for it.
 	AwaitsRenter bool
+	// AwaitsStandby means that an active job would not survive the loss of the coordinator yet, but soon will.
+	AwaitsStandby bool
+	// LacksStandby means that the last attempt to rent one has failed.
+	LacksStandby bool
+	// Expiries is by provider.
+	Expiries map[string]time.Time
 }
 
 // A supervisor decides when its coordinator stops.
 type supervisor struct {
-	jobs   *client.Client
-	logger *slog.Logger
-	// name is the VM's. recordPayment is called once a job has paid for it.
-	name          string
-	recordPayment func(context.Context) error
-	hasWebhook    bool
-	// renterID is the client that has rented the VM.
-	renterID string
+	host *host
+	jobs *client.Client
 
-	mutex sync.Mutex
+	// updateMutex orders the listings of the jobs, which may wait for a term.
+	updateMutex sync.Mutex
+	mutex       sync.Mutex
 	// heartbeats holds the time of each attached client's last request.
-	heartbeats        map[string]time.Time
-	status            supervisorStatus
-	lastJobs          []*hopcopyv1.Job
-	hasListedJobs     bool
+	heartbeats    map[string]time.Time
+	status        supervisorStatus
+	lastJobs      []*hopcopyv1.Job
+	hasListedJobs bool
+	// isPaymentRecorded means that the work store shows that a job has paid for the first VM of the rental.
 	isPaymentRecorded bool
 }
 
+func newSupervisor(h *host, credentials *pki.Credentials) *supervisor {
+	s := &supervisor{
+		host: h, jobs: client.New([]string{fmt.Sprint("127.0.0.1:", cloud.CoordinatorPort)}, credentials, nil),
+		heartbeats: map[string]time.Time{}, isPaymentRecorded: h.content.isStandby(),
+	}
+	if h.content.ClientID != "" {
+		s.heartbeats[h.content.ClientID] = time.Now()
+	}
+	return s
+}
+
 func (s *supervisor) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	var renewed credentialSet
+	if json.NewDecoder(request.Body).Decode(&renewed) == nil {
+		if err := s.host.credentials.installCredentials(renewed); err != nil {
+			s.host.logger.Error("renewing the credentials failed", "error", err)
+		}
+	}
 	s.mutex.Lock()
 	switch clientID := request.URL.RawQuery; request.URL.Path {
 	case attachPath:
@@ -69,37 +91,88 @@ func (s *supervisor) ServeHTTP(writer http.ResponseWriter, request *http.Request
 		delete(s.heartbeats, clientID)
 	}
 	s.mutex.Unlock()
+	// The credentials that a leaving client has sent must outlast this coordinator.
+	if request.URL.Path == releasePath && s.host.primary.Synchronize() != nil {
+		http.Error(writer, mirror.ErrSuperseded.Error(), http.StatusServiceUnavailable)
+		return
+	}
 	_ = json.NewEncoder(writer).Encode(s.updateStatus(request.Context())) // The client repeats its request.
+}
+
+func (s *supervisor) hasClient() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.heartbeats) > 0
+}
+
+// findCharge returns what a job has paid for the VM with name.
+func (s *supervisor) findCharge(name string) (_ units.Money, isBilled bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, job := range s.lastJobs {
+		for _, charge := range job.GetBill().GetVms() {
+			if charge.GetRegion() == name {
+				return units.Money(charge.GetNanodollars()), true
+			}
+		}
+	}
+	return 0, false
+}
+
+// findPayer returns the active job with the most unspent cap, or nil. It returns none before the rental is paid for.
+func (s *supervisor) findPayer() (payer *hopcopyv1.Job) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, job := range s.lastJobs {
+		if s.isPaymentRecorded && job.GetState().IsActive() &&
+			(payer == nil || computeUnspentCap(job) > computeUnspentCap(payer)) {
+			payer = job
+		}
+	}
+	return payer
+}
+
+// refreshJobs lists the jobs, and reports whether one of them has paid for this VM. It requires updateMutex.
+func (s *supervisor) refreshJobs(ctx context.Context) (isPaid bool) {
+	content := &s.host.content
+	if response, err := s.jobs.ListJobs(ctx, connect.NewRequest(&hopcopyv1.ListJobsRequest{})); err != nil {
+		s.host.logger.Warn("listing jobs failed", "error", err)
+	} else {
+		s.mutex.Lock()
+		s.lastJobs, s.hasListedJobs = response.Msg.GetJobs(), true
+		s.mutex.Unlock()
+	}
+	_, isPaid = s.findCharge(content.Name)
+	if isPaid && !s.isPaymentRecorded && addPaidName(ctx, content.WorkStore.URL, content.Name) == nil {
+		s.mutex.Lock()
+		s.isPaymentRecorded = true
+		s.mutex.Unlock()
+	}
+	return isPaid
 }
 
 // updateStatus starts to stop when no job is active and no client is attached.
 func (s *supervisor) updateStatus(ctx context.Context) supervisorStatus {
+	s.updateMutex.Lock()
+	defer s.updateMutex.Unlock()
+	isPaid := s.refreshJobs(ctx)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	response, err := s.jobs.ListJobs(ctx, connect.NewRequest(&hopcopyv1.ListJobsRequest{}))
-	if err != nil {
-		s.logger.Warn("listing jobs failed", "error", err)
-	} else {
-		s.lastJobs = response.Msg.GetJobs()
-		s.hasListedJobs = true
-	}
-	s.status.HasPendingNotification = s.hasWebhook &&
+	content, status := &s.host.content, &s.status
+	status.HasPendingNotification = content.Supervision.WebhookURL != "" &&
 		slices.ContainsFunc(s.lastJobs, (*hopcopyv1.Job).HasPendingNotification)
-	s.status.HasActiveJob = false
-	isPaid := false
-	for _, job := range s.lastJobs {
-		s.status.HasActiveJob = s.status.HasActiveJob || job.GetState().IsActive()
-		isOwnCharge := func(charge *hopcopyv1.VMCharge) bool { return charge.GetRegion() == s.name }
-		isPaid = isPaid || slices.ContainsFunc(job.GetBill().GetVms(), isOwnCharge)
-	}
-	if isPaid && !s.isPaymentRecorded {
-		s.isPaymentRecorded = s.recordPayment(ctx) == nil
-	}
+	// A successor that waits for the work store has yet to see the jobs that it has inherited.
+	status.HasActiveJob = content.isStandby() && !s.hasListedJobs ||
+		slices.ContainsFunc(s.lastJobs, func(job *hopcopyv1.Job) bool { return job.GetState().IsActive() })
 	maps.DeleteFunc(s.heartbeats, func(_ string, last time.Time) bool { return time.Since(last) > clientTimeout })
-	_, isRenterAttached := s.heartbeats[s.renterID]
-	s.status.AwaitsRenter = isRenterAttached && !isPaid && !s.status.HasActiveJob
-	s.status.IsStopping = s.status.IsStopping || !s.status.HasActiveJob && len(s.heartbeats) == 0
-	return s.status
+	_, isRenterAttached := s.heartbeats[content.ClientID]
+	status.AwaitsRenter = isRenterAttached && !isPaid && !status.HasActiveJob
+	status.IsStopping = status.IsStopping || !status.HasActiveJob && len(s.heartbeats) == 0
+	availability := s.host.keeper.getAvailability()
+	status.AwaitsStandby = status.HasActiveJob && availability == standbyPending
+	status.LacksStandby = status.HasActiveJob && availability == standbyUnavailable && content.Settings.Standby
+	status.Expiries = s.host.credentials.getCredentials().listExpiries()
+	return *status
 }
 
 // hasLed reports whether a term of the coordinator has claimed the work store and loaded its jobs.
@@ -109,15 +182,21 @@ func (s *supervisor) hasLed() bool {
 	return s.hasListedJobs
 }
 
-// waitUntilIdle returns the jobs once the coordinator should stop, at the latest at deadline.
-func (s *supervisor) waitUntilIdle(ctx context.Context, deadline time.Time) []*hopcopyv1.Job {
-	pollCtx, cancel := context.WithDeadline(ctx, deadline)
+// waitUntilIdle returns the jobs once the coordinator should stop, at the latest when its host is overdue.
+func (s *supervisor) waitUntilIdle(ctx context.Context) []*hopcopyv1.Job {
+	pollCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	go func() {
+		concurrent.PollUntil(pollCtx, keeperPollInterval, s.host.isOverdue)
+		cancel()
+	}()
 	concurrent.PollUntil(pollCtx, jobPollInterval, func() bool { return s.updateStatus(pollCtx).IsStopping })
 	s.waitForNotifications(pollCtx)
+	s.updateMutex.Lock()
+	defer s.updateMutex.Unlock()
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	s.status.IsStopping = true
+	s.mutex.Unlock()
 	var jobs []*hopcopyv1.Job
 	for _, listed := range s.lastJobs {
 		if response, err := s.jobs.GetJob(ctx, connect.NewRequest(&hopcopyv1.GetJobRequest{Id: listed.GetId()})); err == nil {

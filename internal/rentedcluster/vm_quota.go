@@ -22,11 +22,12 @@ const (
 // ErrNoQuota means that the account cannot run a gateway in a region.
 var ErrNoQuota = errors.New("the quota allows 0")
 
-// A reservingDriver reports the quotas that remain beside the cluster's coordinator.
+// A reservingDriver reports the quotas that remain beside the cluster's coordinator and its standby.
 type reservingDriver struct {
 	cloud.Driver
 	// coordinatorRegion is at the driver's provider, and has its prefix.
 	coordinatorRegion string
+	vmCount           int
 }
 
 func (d reservingDriver) ReadVCPUQuota(
@@ -34,7 +35,7 @@ func (d reservingDriver) ReadVCPUQuota(
 ) (int, error) {
 	if provider, name := cloud.SplitRegion(d.coordinatorRegion); name == region {
 		reserved = append(slices.Clip(reserved),
-			cloud.Reservation{InstanceType: coordinatorTypes[provider], VCPUCount: coordinatorVCPUCount})
+			cloud.Reservation{InstanceType: coordinatorTypes[provider], VCPUCount: d.vmCount * coordinatorVCPUCount})
 	}
 	return d.Driver.ReadVCPUQuota(ctx, region, instanceType, reserved...)
 }
@@ -54,8 +55,8 @@ func (c *Cluster) ReadVMQuota(ctx context.Context, region profile.Region, isSour
 	}
 	coordinatorNote := ""
 	if isSource {
-		driver = reservingDriver{driver, region.Name}
-		coordinatorNote = fmt.Sprintf(" and %d for the coordinator", coordinatorVCPUCount)
+		driver = reservingDriver{driver, region.Name, c.countCoordinatorVMs()}
+		coordinatorNote = fmt.Sprintf(" and %d for the coordinator", c.countCoordinatorVMs()*coordinatorVCPUCount)
 	}
 	vcpuCount, err := driver.ReadVCPUQuota(ctx, name, region.InstanceType)
 	vmCount := vcpuCount / max(int(region.VMCores), 1)

@@ -94,21 +94,28 @@ func TestFailingAWSRegionCountsAsUsedIfTheRolePredatesItsRegionTags(t *testing.T
 	})
 }
 
+// useRoleProfile makes the commands assume a role on AWS.
+func (f *fixture) useRoleProfile() {
+	require.NoError(f.t, os.WriteFile(f.joinPath(".aws/config"), []byte("[profile role]\nregion = us-west-2\n"+
+		"role_arn = arn:aws:iam::1:role/user\nsource_profile = default\n"), 0o600))
+	f.cli.Environment = append(f.cli.Environment, "AWS_PROFILE=role", "AWS_CA_BUNDLE="+f.joinPath("cloud.pem"))
+}
+
 func TestRoleProfileGetsAnHourAndPaysForNoMore(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, fakecloud.Config{}, units.MB, "gs")
-	require.NoError(t, os.WriteFile(f.joinPath(".aws/config"), []byte("[profile role]\nregion = us-west-2\n"+
-		"role_arn = arn:aws:iam::1:role/user\nsource_profile = default\n"), 0o600))
-	f.cli.Environment = append(f.cli.Environment, "AWS_PROFILE=role", "AWS_CA_BUNDLE="+f.joinPath("cloud.pem"))
+	f.useRoleProfile()
 	f.runInit("")
 	result := f.cli.RunCommand(f.ctx, f.buildCopyArguments("--max-cost", "1000", "--detach")...)
 	require.Regexp(t, `for up to (1h0m|59m)0s \(\$0\.20`, result.Stderr)
-	require.Less(t, time.Until(f.cloud.ListVMs()[0].TerminationTime), time.Hour+time.Minute)
+	for _, vm := range f.listCoordinators() {
+		require.Less(t, time.Until(vm.TerminationTime), time.Hour+time.Minute)
+	}
 }
 
 func TestQuotaWithoutRoomForAGatewayRentsNothing(t *testing.T) {
 	t.Parallel()
-	// In the source's region, the coordinator takes 2 vCPUs.
+	// In the source's region, the coordinator and its standby take 4 vCPUs.
 	for region, vcpuCount := range map[string]int{sourceRegion: 32, gcpRegion: 16} {
 		t.Run(region, func(t *testing.T) {
 			t.Parallel()

@@ -43,8 +43,8 @@ func (r *stepRecorder) recordStep(caller string, request *http.Request) string {
 	return step
 }
 
-// crashAtStep runs a job on all four providers. At the first step that fatalPattern matches, it kills cp and the
-// coordinator, after which the provider still applies that request. It returns the steps that were reached.
+// crashAtStep runs a job on all four providers. At the first step that fatalPattern matches, it kills cp, the
+// coordinator and its standby, after which the provider still applies that request. It returns the steps that were reached.
 func crashAtStep(t *testing.T, fatalPattern string) (f *fixture, steps []string, hasCrashed bool) {
 	recorder := stepRecorder{counts: map[string]int{}}
 	fatalSteps := regexp.MustCompile(fatalPattern)
@@ -65,9 +65,7 @@ func crashAtStep(t *testing.T, fatalPattern string) (f *fixture, steps []string,
 		case fatalSteps.MatchString(recorder.recordStep(caller, request)):
 			isDead.Store(true)
 			_ = process.Process.Kill()
-			if vms := f.cloud.ListVMs(); len(vms) > 0 {
-				f.cloud.HangVM(vms[0].Name)
-			}
+			f.applyToCoordinators((*fakecloud.Cloud).HangVM)
 		}
 		return 0
 	}}, 10*units.MB, "gs", "az")
@@ -112,7 +110,7 @@ func (f *fixture) requireBoundedBill() {
 func TestKillingTheCoordinatorAtAProvisioningStepLeavesOnlyPrepaidVMs(t *testing.T) {
 	t.Parallel()
 	fatalPatterns := []string{
-		"coordinator POST /aws/EC2/RunInstances 2", "coordinator PUT .*/deployments/gw 1",
+		"coordinator POST /aws/EC2/RunInstances 3", "coordinator PUT .*/deployments/gw 1",
 		"coordinator POST /akamai/v4/linode/instances 1", "coordinator DELETE /gcp/.*/instances/gw 1",
 	}
 	if *coversAllSteps {

@@ -23,6 +23,7 @@ func TestHungVMsStopBillingWithinWhatWasPrepaidExceptOnAkamai(t *testing.T) {
 	arguments := f.buildCopyArguments("--relay-provider", "akamai")
 	job := fetchDocument[harness.Job](f, 0, append(arguments, "--detach")...)
 	f.waitForDelivery(job.ID, 0.3)
+	f.applyToCoordinators((*fakecloud.Cloud).HangVM)
 	for _, vm := range f.listExistingVMs() {
 		f.cloud.HangVM(vm.Name)
 	}
@@ -31,8 +32,10 @@ func TestHungVMsStopBillingWithinWhatWasPrepaidExceptOnAkamai(t *testing.T) {
 			return vm.BillingEnd.IsZero() && vm.Region != akamaiRegion && strings.HasPrefix(vm.Name, "gw-")
 		})
 	})
-	for _, vm := range f.listExistingVMs()[1:] { // The first is the coordinator, which is prepaid for an hour.
-		require.Contains(t, []string{azureRegion, akamaiRegion}, vm.Region)
+	for _, vm := range f.listExistingVMs() {
+		if strings.HasPrefix(vm.Name, "gw-") { // The coordinator and its standby are prepaid for longer.
+			require.Contains(t, []string{azureRegion, akamaiRegion}, vm.Region)
+		}
 	}
 	lost := fetchDocument[harness.Job](f, 0, "job", "status", job.ID)
 	require.Contains(t, lost.Reason, "VMs may remain")

@@ -91,6 +91,9 @@ func newFixture(t *testing.T, config fakecloud.Config, size units.Bytes, destina
 	bucketserver.SkipWithoutRclone(t)
 	config.Regions = regions
 	f := &fixture{t: t, ctx: harness.NewTestContext(t), home: t.TempDir(), cloud: fakecloud.Start(t, config)}
+	if *coversAllFaults { // Its runs outlast the usual timeout.
+		f.ctx = t.Context()
+	}
 	f.cli = harness.CLI{Binary: binaryPath, Environment: f.cloud.WriteHome(f.home)}
 	storeRegions := map[string]string{"s3": "us-west-2", "gs": "europe-west1", "az": "westeurope"}
 	for _, scheme := range append([]string{"s3"}, destinationSchemes...) {

@@ -44,7 +44,7 @@ func TestInitDropsAProviderOnlyAfterDeletingItsVMs(t *testing.T) {
 	f, _ := newThrottledFixture(t)
 	f.startJob()
 	require.Contains(t, f.cli.RunCommand(f.ctx, "init", "--provider", "aws").Stderr, "cannot drop")
-	f.cloud.DestroyVM(f.findVM(sourceRegion, "coordinator-").Name)
+	f.applyToCoordinators((*fakecloud.Cloud).DestroyVM)
 	f.findVM(gcpRegion, "gw-")
 	fetchDocument[any](f, 0, "init", "--provider", "aws")
 	fetchDocument[any](f, 0, "cleanup")

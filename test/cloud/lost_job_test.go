@@ -30,7 +30,8 @@ func newLostCancelFixture(t *testing.T) (*fixture, harness.Job) {
 	f.waitUntil("the job has claimed its destination", f.isDestinationClaimed)
 	process := f.cli.StartCommand(f.ctx, "job", "cancel", job.ID)
 	f.waitUntil("the cancel releases the destination", hasRelease.Load)
-	for _, vm := range f.listExistingVMs() { // The coordinator is the first.
+	f.applyToCoordinators((*fakecloud.Cloud).DestroyVM)
+	for _, vm := range f.listExistingVMs() {
 		f.cloud.DestroyVM(vm.Name)
 	}
 	_ = process.Process.Kill() // It may have found the loss and exited.

@@ -61,10 +61,16 @@ func (f *fixture) blockCoordinatorPort() (unblock func()) {
 	return func() { require.NoError(f.t, exec.Command("nft", "delete "+table).Run()) }
 }
 
+// countCoordinators counts those that commands have rented. The name of a standby extends that of its first coordinator.
 func (f *fixture) countCoordinators() int {
-	return len(slices.DeleteFunc(f.cloud.ListVMs(), func(vm fakecloud.VM) bool {
-		return !strings.HasPrefix(vm.Name, "coordinator-")
-	}))
+	return len(slices.DeleteFunc(f.listCoordinators(), isStandby))
+}
+
+// applyToCoordinators applies fault to the coordinator and its standby, the latter first so that it cannot take over.
+func (f *fixture) applyToCoordinators(fault coordinatorFault) {
+	for _, vm := range slices.Backward(f.listCoordinators()) {
+		fault(f.cloud, vm.Name)
+	}
 }
 
 // buildSecondCLI returns a CLI with the same credentials, and the configuration directory "second" of f.home.
@@ -126,7 +132,7 @@ func TestHungCoordinatorIsDeletedWithItsGatewaysEvenIfNoOtherIsRented(t *testing
 	t.Parallel()
 	f, _ := newThrottledFixture(t)
 	f.startJob()
-	f.cloud.HangVM(f.findVM(sourceRegion, "coordinator-").Name)
+	f.applyToCoordinators((*fakecloud.Cloud).HangVM)
 	fetchDocument[any](f, harness.ExitPaused, f.buildCopyArguments("--max-cost", "0.5")...)
 	require.Empty(t, f.listExistingVMs())
 }

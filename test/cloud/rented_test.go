@@ -95,11 +95,11 @@ func TestPauseDeletesEveryVMAndTheSameCommandResumes(t *testing.T) {
 	require.Greater(t, resumed.SpentUSD, paused.SpentUSD+0.19, "the second coordinator is charged too")
 }
 
-func TestUnattendedCoordinatorPausesAndDeletesItselfBeforeItsDeadline(t *testing.T) {
+func TestCoordinatorWithoutAStandbyPausesAndDeletesItselfBeforeItsDeadline(t *testing.T) {
 	t.Parallel()
-	const lifetime = time.Minute
+	const lifetime = 75 * time.Second
 	// The links are not shaped, so the source's store makes the 60 objects take twice the lifetime.
-	readLimiter := rate.NewLimiter(rate.Every(2*time.Second), 1)
+	readLimiter := rate.NewLimiter(rate.Every(lifetime/30), 1)
 	config := fakecloud.Config{ObserveStoreRequest: func(request *http.Request) {
 		key, isObject := strings.CutPrefix(request.URL.Path, "/bucket/run42/")
 		if isObject && request.Method == http.MethodGet && !strings.HasPrefix(key, ".hopcopy") {
@@ -107,7 +107,7 @@ func TestUnattendedCoordinatorPausesAndDeletesItselfBeforeItsDeadline(t *testing
 		}
 	}}
 	f := newFixture(t, config, 30*units.MB, "gs")
-	f.runInit(fmt.Sprint("coordinator_lifetime = ", lifetime))
+	f.runInit(fmt.Sprint("standby = false\ncoordinator_lifetime = ", lifetime))
 	job := fetchDocument[harness.Job](
 		f,
 		0,
@@ -126,10 +126,12 @@ func TestUnattendedCoordinatorPausesAndDeletesItselfBeforeItsDeadline(t *testing
 func TestBadJobsRentNothing(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, fakecloud.Config{}, units.MB, "gs")
-	f.runInit("", "--provider", "aws")
+	f.runInit("standby = false", "--provider", "aws")
 	require.Contains(t, f.cli.RunCommand(f.ctx, f.buildCopyArguments()...).Stderr, "only the providers [aws]")
 	require.Len(t, fetchDocument[initDocument](f, 0, "init").Providers, 4)
 	fetchDocument[any](f, harness.ExitRefused, f.buildCopyArguments("--max-cost", "0.5")...)
+	require.Contains(t, f.cli.RunCommand(f.ctx, f.buildCopyArguments("--relay-provider", "akamai")...).Stderr,
+		"needs the setting standby = true")
 	f.locations[1] = gcpRegion + "=" + f.joinPath("copy")
 	require.Contains(t, f.cli.RunCommand(f.ctx, f.buildCopyArguments()...).Stderr, "cannot reach the directory")
 	require.Empty(t, f.cloud.ListVMs())
@@ -148,7 +150,7 @@ func TestCopyOnATerminalShowsTheQuoteAndAsks(t *testing.T) {
 	fetchDocument[any](f, 0, "init")
 	declined := f.runOnTerminal("", f.buildCopyArguments()...)
 	require.Contains(t, declined.Stdout, "Quote for all 60 objects")
-	require.Regexp(t, `Coordinator +\$0\.225`, declined.Stdout)
+	require.Regexp(t, `Coordinator +\$0\.350`, declined.Stdout)
 	require.Contains(t, declined.Stdout, "spend up to $20")
 	require.Equal(t, 1, declined.ExitCode)
 	require.Empty(t, f.cloud.ListVMs())
@@ -159,7 +161,7 @@ func TestCopyOnATerminalShowsTheQuoteAndAsks(t *testing.T) {
 	f.requireDone(fetchDocument[harness.JobList](f, 0, "job", "list").Jobs[0])
 	require.Regexp(t, `Quote +.* for \$0\.[3-9]`, accepted.Stdout, "the coordinator and two billed VM minutes cost $0.30")
 	planArguments := []string{"plan", "--from", sourceRegion, "--to", gcpRegion, "--size", "1GB", "--max-cost", "20"}
-	require.Regexp(t, `Coordinator +\$0\.225`, f.cli.RunCommand(f.ctx, planArguments...).Stdout)
+	require.Regexp(t, `Coordinator +\$0\.350`, f.cli.RunCommand(f.ctx, planArguments...).Stdout)
 }
 
 func TestEachSourceRegionGetsItsOwnWorkStoreAndCoordinator(t *testing.T) {

@@ -82,6 +82,7 @@ func (f *fixture) readStatusPage(jobID string) string {
 // readVMDisks returns the files of the running VMs by VM name and path, except the executable.
 func (f *fixture) readVMDisks() map[string]string {
 	contents := map[string]string{}
+	vms := f.listCoordinators()[1:] // The standby is no node.
 	for _, node := range fetchDocument[struct{ Nodes []harness.Node }](f, 0, "cluster", "status").Nodes {
 		var vm fakecloud.VM
 		switch {
@@ -92,9 +93,12 @@ func (f *fixture) readVMDisks() map[string]string {
 		default:
 			continue // It may not have booted.
 		}
+		vms = append(vms, vm)
+	}
+	for _, vm := range vms {
 		disk := vm.OpenDisk()
 		require.NoError(f.t, fs.WalkDir(disk, ".", func(name string, entry fs.DirEntry, err error) error {
-			if err == nil && entry.Type().IsRegular() && entry.Name() != "hopcopy" {
+			if err == nil && entry.Type().IsRegular() && strings.TrimSuffix(entry.Name(), ".gz") != "hopcopy" {
 				content, _ := fs.ReadFile(disk, name) // etcd deletes its temporary files.
 				contents[vm.Name+":"+name] = string(bytes.TrimRight(content, "\x00"))
 			}

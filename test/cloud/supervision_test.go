@@ -91,13 +91,14 @@ func TestLostJobCountsAgainstTheMonthlyBudgetAndCanBeCanceledWithoutMoney(t *tes
 	t.Parallel()
 	f := newFixture(t, fakecloud.Config{}, 30*units.MB, "gs")
 	f.runInit("")
-	process := f.cli.StartCommand(f.ctx, f.buildCopyArguments("--json", "--strategy", "direct")...)
-	f.waitForDelivery(f.waitForJob(), 0)
+	jobID := fetchDocument[harness.Job](f, 0, f.buildCopyArguments("--detach", "--strategy", "direct")...).ID
+	process := f.cli.StartCommand(f.ctx, "job", "wait", jobID, "--json")
+	f.waitForDelivery(jobID, 0)
 	unlimitedCLI := f.cli
 	f.cli.Environment = append(f.cli.Environment, "HOPCOPY_MONTHLY_BUDGET=1")
 	require.Contains(t, f.cli.RunCommand(f.ctx, f.buildCopyArguments()...).Stderr, "rented before the monthly budget")
 
-	f.cloud.DestroyVM(f.findVM(sourceRegion, "coordinator-").Name)
+	f.applyToCoordinators((*fakecloud.Cloud).DestroyVM)
 	lost, err := harness.DecodeResult[harness.Job](process.WaitForResult(), harness.ExitPaused)
 	require.NoError(t, err)
 	require.Empty(t, f.listExistingVMs())

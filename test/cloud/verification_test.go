@@ -1,6 +1,7 @@
 package cloud
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,7 +25,7 @@ func TestVerificationRentsItsVMsInTheRegionOfTheCopy(t *testing.T) {
 	require.Equal(t, 60, verified.ObjectsVerified)
 	require.NoError(t, verified.Job.CheckBill(f.computeVMInvoice()-earlierInvoice))
 	require.Empty(t, f.listExistingVMs())
-	require.Len(t, f.cloud.ListVMs(), earlierCount+2, "a coordinator and a gateway")
+	require.Len(t, slices.DeleteFunc(f.cloud.ListVMs()[earlierCount:], isStandby), 2, "a coordinator and a gateway")
 	for _, vm := range f.cloud.ListVMs()[earlierCount:] {
 		require.Equal(t, gcpRegion, vm.Region, vm.Name)
 	}

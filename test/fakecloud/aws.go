@@ -1,6 +1,7 @@
 package fakecloud
 
 import (
+	"cmp"
 	"encoding/base64"
 	"fmt"
 	"net/http"
@@ -30,17 +31,27 @@ func (a awsAPI) listRoutes() map[string]handler {
 	for pattern, serve := range routes {
 		routes[pattern] = a.authorizeRequests(serve)
 	}
-	routes["POST /aws/STS"] = assumeRole
+	routes["POST /aws/STS"] = a.assumeRole
 	return routes
 }
 
 // assumeRole returns the account's key, with the requested expiry.
-func assumeRole(r request) (int, any) {
+func (a awsAPI) assumeRole(r request) (int, any) {
 	duration, _ := time.ParseDuration(r.FormValue("DurationSeconds") + "s")
+	expiry := time.Now().Add(cmp.Or(a.config.SessionDuration, duration)).UTC().Format(time.RFC3339)
+	var token string
+	if a.config.SessionDuration != 0 {
+		token = expiry
+	}
 	return http.StatusOK, fmt.Sprintf("<AssumeRoleResult><Credentials><AccessKeyId>%s</AccessKeyId>"+
-		"<SecretAccessKey>%s</SecretAccessKey><SessionToken></SessionToken><Expiration>%s</Expiration>"+
-		"</Credentials></AssumeRoleResult>",
-		awsKeyID, bucketserver.SecretKey, time.Now().Add(duration).UTC().Format(time.RFC3339))
+		"<SecretAccessKey>%s</SecretAccessKey><SessionToken>%s</SessionToken><Expiration>%s</Expiration>"+
+		"</Credentials></AssumeRoleResult>", awsKeyID, bucketserver.SecretKey, token, expiry)
+}
+
+// ParseSessionExpiry returns the expiry of the AWS session that has signed request, or zero if it has no token.
+func ParseSessionExpiry(request *http.Request) time.Time {
+	expiry, _ := time.Parse(time.RFC3339, request.Header.Get("X-Amz-Security-Token"))
+	return expiry
 }
 
 // deleteResource deletes the resource that is named like the request's path.

@@ -4,6 +4,7 @@
 package fakecloud
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -21,6 +22,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/internal/pki"
@@ -52,6 +54,11 @@ type Config struct {
 	LinodeGeneration string
 	// IsDeploymentHeld, if set, keeps an Azure VM's deployment running before its first resource while it returns true.
 	IsDeploymentHeld func() bool
+	// BootDelay replaces the default time between a VM's creation and its boot script.
+	BootDelay time.Duration
+	// SessionDuration, if set, replaces the requested duration of an AWS session, which then has a token for
+	// ParseSessionExpiry. The S3 server does not accept that token.
+	SessionDuration time.Duration
 	// EditVM, if set, may change a new VM before it boots.
 	EditVM func(*VM)
 	// InterceptRequest, if set, precedes each API request. A status other than zero is returned instead of the result.
@@ -166,6 +173,21 @@ func (c *Cloud) HangVM(name string) { c.changeVM(name, (*VM).killProcesses) }
 // DestroyVM deletes a VM, as the failure of its host does.
 func (c *Cloud) DestroyVM(name string) { c.changeVM(name, (*VM).deleteVM) }
 
+// FreezeVM suspends a VM's processes, as a live migration that stalls does, until thaw is called.
+func (c *Cloud) FreezeVM(name string) (thaw func()) {
+	c.changeVM(name, func(vm *VM) { vm.signalProcesses(syscall.SIGSTOP) })
+	return func() { c.changeVM(name, func(vm *VM) { vm.signalProcesses(syscall.SIGCONT) }) }
+}
+
+// CutOffVM drops all packets of a VM that has booted, until reconnect is called.
+func (c *Cloud) CutOffVM(name string) (reconnect func()) {
+	setPort := func(setting string) {
+		c.changeVM(name, func(vm *VM) { assert.NoError(c.t, runScript("ip link set %s %s", vm.formatPort(), setting)) })
+	}
+	setPort("nomaster")
+	return func() { setPort(fmt.Sprint("master cloud", c.index)) }
+}
+
 func (c *Cloud) changeVM(name string, change func(*VM)) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -217,7 +239,7 @@ func (c *Cloud) createVM(vm *VM) error {
 	if c.config.EditVM != nil {
 		c.config.EditVM(vm)
 	}
-	c.scheduleAction(vm.StartTime.Add(bootDelay), vm.startProcesses)
+	c.scheduleAction(vm.StartTime.Add(cmp.Or(c.config.BootDelay, bootDelay)), vm.startProcesses)
 	return nil
 }
 

@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"os/exec"
+	"strconv"
+	"syscall"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -100,7 +102,7 @@ func (vm *VM) startProcesses() {
 		string(c.certificatePEM))
 	command.Env = append([]string{
 		"PATH=/tmp/bin:/usr/sbin:/usr/bin:/sbin:/bin", "HOME=/tmp", "SSL_CERT_FILE=/tmp/cloud.pem", "GOMAXPROCS=2",
-		fmt.Sprintf("bridge=cloud%d", c.index), fmt.Sprintf("port=vm%d-%d", c.index, vm.id),
+		fmt.Sprintf("bridge=cloud%d", c.index), "port=" + vm.formatPort(),
 	}, harness.IsolatingEnvironment...)
 	command.Dir = "/"
 	command.Stdout = log
@@ -115,6 +117,28 @@ func (vm *VM) startProcesses() {
 			c.DestroyVM(vm.Name)
 		}
 	}()
+}
+
+// formatPort returns the name of the VM's interface on the cloud's bridge.
+func (vm *VM) formatPort() string { return fmt.Sprintf("vm%d-%d", vm.cloud.index, vm.id) }
+
+// signalProcesses sends signal to each process in the PID namespace of a running VM.
+func (vm *VM) signalProcesses(signal syscall.Signal) {
+	if vm.isHalted {
+		return
+	}
+	namespace, err := os.Readlink(fmt.Sprintf("/proc/%d/ns/pid_for_children", vm.process.Pid))
+	own, ownErr := os.Readlink("/proc/self/ns/pid")
+	if !assert.NoError(vm.cloud.t, cmp.Or(err, ownErr)) || !assert.NotEqual(vm.cloud.t, own, namespace) {
+		return
+	}
+	entries, _ := os.ReadDir("/proc")
+	for _, entry := range entries {
+		pid, err := strconv.Atoi(entry.Name())
+		if found, _ := os.Readlink("/proc/" + entry.Name() + "/ns/pid"); err == nil && found == namespace {
+			_ = syscall.Kill(pid, signal) // The process may have exited.
+		}
+	}
 }
 
 func (vm *VM) killProcesses() {

@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"slices"
 	"strconv"
+	"sync"
 )
 
 // The exit codes of a job that has not failed and is not done.
@@ -46,9 +47,30 @@ type Result struct {
 // Process is a command that has been started.
 type Process struct {
 	*exec.Cmd
-	stdout, stderr bytes.Buffer
+	stdout, stderr lockedBuffer
 	startErr       error
 }
+
+// A lockedBuffer can be read while a process writes to it.
+type lockedBuffer struct {
+	mutex  sync.Mutex
+	buffer bytes.Buffer
+}
+
+func (b *lockedBuffer) Write(content []byte) (int, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.buffer.Write(content)
+}
+
+func (b *lockedBuffer) String() string {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.buffer.String()
+}
+
+// ReadStderr returns what the command has printed there so far.
+func (p *Process) ReadStderr() string { return p.stderr.String() }
 
 // BuildCommand returns hopcopy with the arguments, for a caller that streams its output. The end of ctx kills it.
 func (c CLI) BuildCommand(ctx context.Context, arguments ...string) *exec.Cmd {

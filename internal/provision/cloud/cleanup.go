@@ -30,12 +30,29 @@ func DeleteVMs(ctx context.Context, drivers map[string]Driver, isMatch func(VM) 
 	return deletions.Wait()
 }
 
+// DeleteCoordinators lists again after each deletion, because a coordinator replaces its standby.
+func DeleteCoordinators(ctx context.Context, drivers map[string]Driver, log io.Writer) error {
+	isDeleted := map[string]bool{}
+	for {
+		deletedCount := len(isDeleted)
+		err := DeleteVMs(ctx, drivers, func(vm VM) bool {
+			isMatch := !IsGateway(vm) && !isDeleted[vm.Name]
+			if isMatch {
+				isDeleted[vm.Name] = true
+			}
+			return isMatch
+		}, log)
+		if err != nil || len(isDeleted) == deletedCount {
+			return err
+		}
+	}
+}
+
 // DeleteCluster deletes the coordinators, which could start further VMs, then the gateways, and then the networks.
 func DeleteCluster(ctx context.Context, drivers map[string]Driver, log io.Writer) error {
 	ctx, cancel := context.WithTimeout(ctx, 3*stopTimeout)
 	defer cancel()
-	isCoordinator := func(vm VM) bool { return !IsGateway(vm) }
-	if err := cmp.Or(DeleteVMs(ctx, drivers, isCoordinator, log), DeleteVMs(ctx, drivers, IsGateway, log)); err != nil {
+	if err := cmp.Or(DeleteCoordinators(ctx, drivers, log), DeleteVMs(ctx, drivers, IsGateway, log)); err != nil {
 		return err
 	}
 	var deletions errgroup.Group
