@@ -7,6 +7,7 @@
   schedule needs the instance's ID, so it followed the start. [Termination times](termination-times.md) has the mechanisms of each provider.
 - **Fix.** On AWS, a Step Functions execution starts before the instance, waits for its termination time, finds it by its tags and terminates it. Its
   role has the same permissions boundary as before. Nothing ran against AWS.
+  A rented coordinator has Akamai VMs only while its [standby](coordinator-successor.md) could delete them too.
 - **Remains.** Akamai has no timed deletion and bills a halted VM; the only fix is to rent nothing there, which is the default. Azure's auto-shutdown
   only deallocates, and a deletion needs a role assignment, which the documented role cannot create. Its `Microsoft.ComputeSchedule` API schedules a
   deallocation, but deletes only at once. A scale set that autoscales to zero would delete the disk and the address, but was not built: like an

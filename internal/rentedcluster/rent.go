@@ -98,6 +98,14 @@ func (s *Settings) chooseLifetime(unspentCap units.Money) time.Duration {
 	return min(max(units.ConvertSeconds(affordableHours*3600), minLifetime), s.CoordinatorLifetime)
 }
 
+// chooseJobLifetime ignores the cap of a job that reserves only its quote, because it says nothing of its duration.
+func (s *Settings) chooseJobLifetime(spec *hopcopyv1.JobSpec, unspentCap units.Money) time.Duration {
+	if spec.GetReservesQuote() {
+		unspentCap = 0
+	}
+	return s.chooseLifetime(unspentCap)
+}
+
 // chooseFirstStandbyLifetime makes a short job pay less, and the two VMs of a long one end at different times.
 func chooseFirstStandbyLifetime(coordinatorLifetime time.Duration) time.Duration {
 	return coordinatorLifetime / 2
@@ -111,22 +119,21 @@ func (s *Settings) computeStandbyCost(lifetime time.Duration) units.Money {
 	return computeRentalCost(chooseFirstStandbyLifetime(lifetime))
 }
 
-// computeFirstCost returns the cost of the coordinator and the first standby of a job with unspentCap.
-func (s *Settings) computeFirstCost(unspentCap units.Money) units.Money {
-	lifetime := s.chooseLifetime(unspentCap)
+// computeFirstCost returns the cost of a coordinator with lifetime, and of its first standby.
+func (s *Settings) computeFirstCost(lifetime time.Duration) units.Money {
 	return computeRentalCost(lifetime) + s.computeStandbyCost(lifetime)
 }
 
 // computeNextCost bounds computeFirstCost for a job whose cap is maxCost plus that cost.
 func (s *Settings) computeNextCost(maxCost units.Money) units.Money {
-	return s.computeFirstCost(maxCost + s.computeFirstCost(units.MaxMoney))
+	return s.computeFirstCost(s.chooseLifetime(maxCost + s.computeFirstCost(maxLifetime)))
 }
 
 // ApplyToQuote adds the coordinator's cost and the lease to request, which has its spec and its profile.
 // It also removes the relay regions of other providers.
 func (s *Settings) ApplyToQuote(request *quote.Request) {
 	maxCost := cmp.Or(units.Money(request.Spec.GetMaxCostNanodollars()), units.MaxMoney)
-	request.Spent = s.computeFirstCost(maxCost)
+	request.Spent = s.computeFirstCost(s.chooseJobLifetime(request.Spec, maxCost))
 	request.Lease = s.Lease + cloud.DefaultShutdownTime
 	request.Profile = request.Profile.EditRegions(func(region *profile.Region) {
 		provider, _ := cloud.SplitRegion(region.Name)
@@ -164,11 +171,12 @@ func (c *Cluster) rentCoordinator(
 	maxCost := order.resolveMaxCost(unfinished)
 	spent := units.Money(unfinished.GetSpentNanodollars())
 	unspentBudget := jobs.computeUnspentBudget(c.Supervision.MonthlyBudget)
-	lifetime, err := c.limitLifetime(ctx, c.chooseLifetime(min(maxCost-spent, unspentBudget)), drivers, order.IsDetached)
+	spec := cmp.Or(order.Spec, unfinished.GetSpec())
+	lifetime := c.chooseJobLifetime(spec, min(maxCost-spent, unspentBudget))
+	lifetime, err = c.limitLifetime(ctx, lifetime, drivers, order.IsDetached)
 	if err != nil {
 		return err
 	}
-	spec := cmp.Or(order.Spec, unfinished.GetSpec())
 	region := spec.GetSource().GetRegion()
 	content := handoff{
 		Settings: c.Settings, Name: generateRentalName(), AuthorityPEM: c.authority.PEM(),

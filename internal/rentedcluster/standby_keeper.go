@@ -188,7 +188,7 @@ func formatCoordinatorAddress(vm cloud.VM) string {
 func (k *standbyKeeper) chooseLifetime(job *hopcopyv1.Job) time.Duration {
 	h := k.host
 	settings := &h.content.Settings
-	lifetime := settings.chooseLifetime(computeUnspentCap(job))
+	lifetime := settings.chooseJobLifetime(job.GetSpec(), computeUnspentCap(job))
 	if k.isFirst {
 		lifetime = chooseFirstStandbyLifetime(min(lifetime, h.content.Lifetime))
 	} else {

@@ -78,7 +78,11 @@ func TestNoMachineRentsACoordinatorDuringTheDeletionOfTheWorkBucket(t *testing.T
 	cleanup := f.startSuspendedCleanup()
 	require.Contains(t, f.second.RunCommand(f.ctx, f.buildCopyArguments()...).Stderr, otherCleanupMessage)
 	require.Empty(t, f.cloud.ListVMs())
-	require.Contains(t, f.second.RunCommand(f.ctx, "cleanup", "--work-bucket", "--discard-history").Stderr, otherCleanupMessage)
+	require.Contains(
+		t,
+		f.second.RunCommand(f.ctx, "cleanup", "--work-bucket", "--discard-history").Stderr,
+		otherCleanupMessage,
+	)
 
 	result := f.resumeCommand(cleanup)
 	require.Zero(t, result.ExitCode, result.Stderr)

@@ -113,8 +113,11 @@ func TestSecondConfigurationFileCannotDeleteTheWorkBucketOfTheFirst(t *testing.T
 	content, err := os.ReadFile(f.joinPath(".config/hopcopy/hopcopy.conf"))
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(trialPath, content, 0o600))
-	require.Contains(t, f.cli.RunCommand(f.ctx, "cleanup", "--work-bucket", "--discard-history", "--config", trialPath).Stderr,
-		"share the cluster")
+	require.Contains(
+		t,
+		f.cli.RunCommand(f.ctx, "cleanup", "--work-bucket", "--discard-history", "--config", trialPath).Stderr,
+		"share the cluster",
+	)
 	require.Equal(t, buckets, f.runRclone("lsf", "s3:"))
 
 	require.NoError(t, os.Rename(trialPath, f.joinPath(".config/hopcopy/hopcopy.conf.bak")))

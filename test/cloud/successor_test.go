@@ -264,7 +264,10 @@ func TestCoordinatorThatWakesAfterATakeoverOnlyDeletesItself(t *testing.T) {
 	first := f.cloud.ListVMs()[0]
 	frozen.Store(&first)
 	thaw := f.cloud.FreezeVM(first.Name)
-	f.waitUntil("the standby has taken over", func() bool { return len(f.getJob(job.ID).FindEvents("coordinator_lost")) > 0 })
+	f.waitUntil(
+		"the standby has taken over",
+		func() bool { return len(f.getJob(job.ID).FindEvents("coordinator_lost")) > 0 },
+	)
 	expectedVMs := f.listExistingVMs()[1:]
 	isAwake.Store(true)
 	thaw()
@@ -343,7 +346,10 @@ func TestJobOutlastsItsCoordinators(t *testing.T) {
 	}}, 3*units.MB, "gs")
 	f.runInit(fmt.Sprint("coordinator_lifetime = ", lifetime))
 	listEvents := f.startWebhook()
-	job := fetchDocument[harness.Job](f, 0, f.buildCopyArguments("--detach", "--strategy", "direct", "--compress", "off")...)
+	job := fetchDocument[harness.Job](
+		f,
+		0,
+		f.buildCopyArguments("--detach", "--strategy", "direct", "--compress", "off")...)
 	f.waitUntil("the job reads the source", func() bool { return readCount.Load() > 0 })
 	expectedListingCount := listingCount.Load()
 	f.waitUntil("the first coordinator is deleted", func() bool {

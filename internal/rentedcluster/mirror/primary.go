@@ -86,7 +86,9 @@ func (t mirroredTerm) CommitWrites(ctx context.Context, writes []replicated.Writ
 	}
 	var commit message
 	for _, committed := range writes {
-		commit.Writes = append(commit.Writes, write{committed.Key, committed.Value, committed.Value == nil, committed.IsPrefix})
+		commit.Writes = append(commit.Writes, write{
+			Key: committed.Key, Value: committed.Value, IsDelete: committed.Value == nil, IsPrefix: committed.IsPrefix,
+		})
 	}
 	return t.primary.sendMessage(commit)
 }
