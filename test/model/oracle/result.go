@@ -164,7 +164,9 @@ func (t *target) checkOutcome(actual map[*target]outcomeSet, result Result) {
 		expected |= outcomeFailed
 	}
 	if t.isBelowObstacle() {
-		isChange := expected&outcomeSent != 0 || t.isSentinel() && t.source.object != nil && t.hasUnsettledDirectory()
+		// Without a receipt, only the attempt to send a key shows that it was consumed.
+		isChange := expected&outcomeSent != 0 || expected&outcomeConsumed != 0 && !t.wasSettled ||
+			t.isSentinel() && t.source.object != nil && t.hasUnsettledDirectory()
 		expected |= convertToCertainty(isChange).chooseOutcomes(outcomeFailed, 0)
 		expected |= convertToCertainty(expected&outcomeDeleted != 0).chooseOutcomes(outcomeKept, 0)
 	}
