@@ -17,6 +17,7 @@ import (
 // deliveryFlags holds the flags of cp that adapt a job to its recipients.
 type deliveryFlags struct {
 	deliversOnce, deletesRemoved bool
+	deletesExcluded              bool
 	minAge                       time.Duration
 	copiesLinks, confirmsMounts  bool
 	existing, archived           string
@@ -30,6 +31,8 @@ func addDeliveryFlags(command *cobra.Command) *deliveryFlags {
 		"do not send an object again after its recipient has taken it away")
 	flags.BoolVar(&f.deletesRemoved, "delete", false,
 		"delete the unmodified copies that were delivered from this source and that it no longer has")
+	flags.BoolVar(&f.deletesExcluded, "delete-excluded", false,
+		"with --delete: also delete the unmodified copies that the globs or a destination's filter exclude")
 	flags.BoolVar(&f.confirmsMounts, "confirm-mounts", false,
 		"with --delete, once, if a warning asks for it: state that every file system of the source is mounted")
 	addDurationFlag(flags, &f.minAge, "min-age",
@@ -51,6 +54,7 @@ func addDeliveryFlags(command *cobra.Command) *deliveryFlags {
 func (f *deliveryFlags) applyFlags(ctx context.Context, spec *hopcopyv1.JobSpec) error {
 	spec.Selection.DeliverOnce = f.deliversOnce
 	spec.Selection.DeleteRemoved = f.deletesRemoved
+	spec.Selection.DeleteExcluded = f.deletesExcluded
 	spec.Selection.ConfirmMounts = f.confirmsMounts
 	spec.Selection.MinAgeSeconds = f.minAge.Seconds()
 	spec.Selection.CopyLinks = spec.Selection.CopyLinks || f.copiesLinks

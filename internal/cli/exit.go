@@ -77,5 +77,13 @@ func convertJobStateToError(job *hopcopyv1.Job) error {
 	if job.GetSpec().GetDryRun() && job.GetObjectsFailed() > 0 {
 		return fmt.Errorf("job %s is a dry run: %s would fail", job.GetId(), render.FormatObjectCount(job.GetObjectsFailed()))
 	}
+	var keptCount int64
+	for _, destination := range job.GetDestinations() {
+		keptCount += destination.GetCounts().GetKeptExcluded()
+	}
+	if keptCount > 0 && job.GetState() == hopcopyv1.JobState_JOB_STATE_DONE {
+		return fmt.Errorf("job %s: --delete-excluded cannot delete %s; 'hopcopy job report %[1]s' names each",
+			job.GetId(), render.FormatObjectCount(keptCount))
+	}
 	return nil
 }

@@ -287,7 +287,7 @@ func (r *jobReport) printSummary(output *bufio.Writer) error {
 		if result.Cause != "" {
 			_, err = fmt.Fprintf(output, "%s at %s: %q: %s\n",
 				result.Status, cmp.Or(result.Partner, result.Region), result.Text, report.EscapeText(result.Cause))
-		} else if result.Status == report.StatusRemovedAtSource || result.Status == report.StatusDeleted {
+		} else if result.Status.IsRemoval() {
 			_, err = fmt.Fprintf(output, "%s at %s: %q\n", result.Status, cmp.Or(result.Partner, result.Region), result.Text)
 		}
 		return err

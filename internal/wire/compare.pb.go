@@ -113,7 +113,8 @@ type ListInventoryResponse struct {
 	NextReceiptKey []byte `protobuf:"bytes,6,opt,name=next_receipt_key,json=nextReceiptKey,proto3" json:"next_receipt_key,omitempty"`
 	// Element i holds the compare.receiptFlags of the receipt that matches fingerprint i. Trailing zeros are omitted.
 	FingerprintFlags []uint32 `protobuf:"varint,7,rep,packed,name=fingerprint_flags,json=fingerprintFlags,proto3" json:"fingerprint_flags,omitempty"`
-	// The keys in the page's range that have a receipt but no object, if the job may retire that receipt.
+	// The keys in the page's range that have a receipt but no object, if the job may retire that receipt. With
+	// compare.flagUnrecorded, those that have an object without a receipt, which may be a copy from the job's source.
 	MissingObjects []*ReceiptedKeys `protobuf:"bytes,20,rep,name=missing_objects,json=missingObjects,proto3" json:"missing_objects,omitempty"`
 	// The subdirectories that other jobs of the cluster own, as key prefixes.
 	CededPrefixes [][]byte `protobuf:"bytes,21,rep,name=ceded_prefixes,json=cededPrefixes,proto3" json:"ceded_prefixes,omitempty"`
@@ -226,8 +227,10 @@ type ListRemovedRequest struct {
 	KeyHashes []uint64 `protobuf:"fixed64,4,rep,packed,name=key_hashes,json=keyHashes,proto3" json:"key_hashes,omitempty"`
 	// Also return the objects whose receipts name no source, and the source version of each receipt.
 	IncludesUnattributed bool `protobuf:"varint,5,opt,name=includes_unattributed,json=includesUnattributed,proto3" json:"includes_unattributed,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// If set, the response instead describes these keys, which have objects without receipts from the job's source.
+	UnrecordedKeys [][]byte `protobuf:"bytes,800,rep,name=unrecorded_keys,json=unrecordedKeys,proto3" json:"unrecorded_keys,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListRemovedRequest) Reset() {
@@ -293,6 +296,13 @@ func (x *ListRemovedRequest) GetIncludesUnattributed() bool {
 		return x.IncludesUnattributed
 	}
 	return false
+}
+
+func (x *ListRemovedRequest) GetUnrecordedKeys() [][]byte {
+	if x != nil {
+		return x.UnrecordedKeys
+	}
+	return nil
 }
 
 type ListRemovedResponse struct {
@@ -995,7 +1005,7 @@ const file_wire_compare_proto_rawDesc = "" +
 	"\x0eceded_prefixes\x18\x15 \x03(\fR\rcededPrefixes\x1aA\n" +
 	"\x13DirectoryModesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xb8\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xe2\x01\n" +
 	"\x12ListRemovedRequest\x12\x1f\n" +
 	"\vstart_after\x18\x01 \x01(\fR\n" +
 	"startAfter\x12\x19\n" +
@@ -1003,7 +1013,8 @@ const file_wire_compare_proto_rawDesc = "" +
 	"\x04salt\x18\x03 \x01(\x06R\x04salt\x12\x1d\n" +
 	"\n" +
 	"key_hashes\x18\x04 \x03(\x06R\tkeyHashes\x123\n" +
-	"\x15includes_unattributed\x18\x05 \x01(\bR\x14includesUnattributed\"\x88\x01\n" +
+	"\x15includes_unattributed\x18\x05 \x01(\bR\x14includesUnattributed\x12(\n" +
+	"\x0funrecorded_keys\x18\xa0\x06 \x03(\fR\x0eunrecordedKeys\"\x88\x01\n" +
 	"\x13ListRemovedResponse\x12-\n" +
 	"\x04keys\x18\x01 \x03(\v2\x19.hopcopy.v1.ReceiptedKeysR\x04keys\x12!\n" +
 	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\x12\x1f\n" +

@@ -65,7 +65,7 @@ func TestDeletionRemovesAdoptedWritesOfAnUnfinishedJob(t *testing.T) {
 				return fetchDocument[harness.Job](f, 0,
 					"cp", "aws:source="+f.source, region+"="+url, "--max-cost", "1", "--delete")
 			}
-			f.writeSourceKeys("kept", "read-only", "reference", "written")
+			f.writeSourceKeys("kept", "left", "read-only", "reference", "written")
 			require.NoError(t, os.Chmod(filepath.Join(f.source, "read-only"), 0o444))
 			f.runRclone("copy", filepath.Join(f.source, "reference"), remote)
 			f.startCluster()
@@ -79,7 +79,10 @@ func TestDeletionRemovesAdoptedWritesOfAnUnfinishedJob(t *testing.T) {
 				// A multipart file has this mode if its gateway dies between the rename and the last chmod.
 				require.NoError(t, os.Chmod(readOnlyPath, 0o644))
 			}
-			require.Regexp(t, "written,.*,adopted,", f.readOutput(0, "job", "report", copyAndDelete().ID, "--format", "csv"))
+			f.removeMatches(f.source, "left")
+			rows := f.readOutput(0, "job", "report", copyAndDelete().ID, "--format", "csv")
+			require.Regexp(t, "written,.*,adopted,", rows)
+			require.Regexp(t, "left,.*,deleted,", rows)
 			if scheme == "" {
 				info, err := os.Stat(readOnlyPath)
 				require.NoError(t, err)

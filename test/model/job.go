@@ -45,6 +45,7 @@ func buildSpec(copied *history.Copy) *hopcopyv1.JobSpec {
 		Selection: &hopcopyv1.Selection{
 			Rules: convertRules(copied.Rules), Existing: policies[copied.Existing], DeleteRemoved: copied.Deletes,
 			DeliverOnce: copied.DeliversOnce, SkipArchived: copied.SkipsArchived, MinAgeSeconds: copied.MinAge.Seconds(),
+			DeleteExcluded: copied.DeletesExcluded,
 		},
 	}
 	spec.Selection.Directories = selection.NewDirectories(copied.Directories...)

@@ -34,7 +34,7 @@ var requiredCases = []string{
 	"job done", "job failed", "job paused", "job canceled", "row copied", "row unchanged", "row adopted", "row failed",
 	"row deferred", "row deleted", "row removed_at_source", "action crash", "action hold", "action restart",
 	"hedged read", "verify verified", "verification done", "verification failed", "history copied",
-	"history deleted",
+	"history deleted", "row excluded",
 }
 
 var (

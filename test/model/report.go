@@ -117,6 +117,17 @@ func (w *world) compareDestination(job *hopcopyv1.Job, index int, progress *hopc
 		rowCounts[report.StatusUnchanged]
 	isExact := maps.Equal(rowCounts, statusCounts) && progress.GetObjectsVerified() == verifiedCount &&
 		progress.GetOmissions().GetObjectsDeferred() == rowCounts[report.StatusDeferred]
+	isWithdrawal := job.GetState() == hopcopyv1.JobState_JOB_STATE_DONE && rowCounts[report.StatusExcluded] > 0
+	if counts := progress.GetCounts(); isWithdrawal &&
+		int64(len(counts.GetKeptExcludedKeys())) != rowCounts[report.StatusExcluded] {
+		w.model.AddViolation(
+			"status differs from report",
+			"destination %d names the kept copies %v, but %d rows are excluded",
+			index+1,
+			counts.GetKeptExcludedKeys(),
+			rowCounts[report.StatusExcluded],
+		)
+	}
 	if progress.GetHasInexactCounts() {
 		w.coverage.addCase("inexact counts")
 		// Only the withdrawal of a sentinel takes a receipt back.

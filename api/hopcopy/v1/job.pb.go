@@ -959,6 +959,8 @@ type Selection struct {
 	DeliverOnce bool `protobuf:"varint,20,opt,name=deliver_once,json=deliverOnce,proto3" json:"deliver_once,omitempty"`
 	// Delete the unmodified copies that jobs delivered from this source, if they are selected and the source lacks them.
 	DeleteRemoved bool `protobuf:"varint,21,opt,name=delete_removed,json=deleteRemoved,proto3" json:"delete_removed,omitempty"`
+	// With delete_removed: also delete the unmodified copies that the rules of the job or of their destination exclude.
+	DeleteExcluded bool `protobuf:"varint,800,opt,name=delete_excluded,json=deleteExcluded,proto3" json:"delete_excluded,omitempty"`
 	// Leave objects that were modified more recently than this, and their sentinels, to a later job.
 	MinAgeSeconds float64 `protobuf:"fixed64,22,opt,name=min_age_seconds,json=minAgeSeconds,proto3" json:"min_age_seconds,omitempty"`
 	// Copy what the source's symbolic links refer to.
@@ -1056,6 +1058,13 @@ func (x *Selection) GetDeliverOnce() bool {
 func (x *Selection) GetDeleteRemoved() bool {
 	if x != nil {
 		return x.DeleteRemoved
+	}
+	return false
+}
+
+func (x *Selection) GetDeleteExcluded() bool {
+	if x != nil {
+		return x.DeleteExcluded
 	}
 	return false
 }
@@ -2445,9 +2454,15 @@ type ObjectCounts struct {
 	// The size of adopted and unchanged.
 	BytesInPlace int64 `protobuf:"varint,13,opt,name=bytes_in_place,json=bytesInPlace,proto3" json:"bytes_in_place,omitempty"`
 	// The part of removed_at_source that Selection.delete_removed has kept, by the text of the reason.
-	Kept          map[string]int64 `protobuf:"bytes,14,rep,name=kept,proto3" json:"kept,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Kept map[string]int64 `protobuf:"bytes,14,rep,name=kept,proto3" json:"kept,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The copies that Selection.delete_excluded has not deleted, and the part of deleted that it has.
+	Excluded        int64 `protobuf:"varint,800,opt,name=excluded,proto3" json:"excluded,omitempty"`
+	DeletedExcluded int64 `protobuf:"varint,801,opt,name=deleted_excluded,json=deletedExcluded,proto3" json:"deleted_excluded,omitempty"`
+	// The part of excluded that has to stay, and the first of those keys.
+	KeptExcluded     int64            `protobuf:"varint,802,opt,name=kept_excluded,json=keptExcluded,proto3" json:"kept_excluded,omitempty"`
+	KeptExcludedKeys []*ObjectFailure `protobuf:"bytes,803,rep,name=kept_excluded_keys,json=keptExcludedKeys,proto3" json:"kept_excluded_keys,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ObjectCounts) Reset() {
@@ -2574,6 +2589,34 @@ func (x *ObjectCounts) GetBytesInPlace() int64 {
 func (x *ObjectCounts) GetKept() map[string]int64 {
 	if x != nil {
 		return x.Kept
+	}
+	return nil
+}
+
+func (x *ObjectCounts) GetExcluded() int64 {
+	if x != nil {
+		return x.Excluded
+	}
+	return 0
+}
+
+func (x *ObjectCounts) GetDeletedExcluded() int64 {
+	if x != nil {
+		return x.DeletedExcluded
+	}
+	return 0
+}
+
+func (x *ObjectCounts) GetKeptExcluded() int64 {
+	if x != nil {
+		return x.KeptExcluded
+	}
+	return 0
+}
+
+func (x *ObjectCounts) GetKeptExcludedKeys() []*ObjectFailure {
+	if x != nil {
+		return x.KeptExcludedKeys
 	}
 	return nil
 }
@@ -4113,7 +4156,7 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x14VerificationProgress\x12'\n" +
 	"\x0fobjects_checked\x18\x01 \x01(\x03R\x0eobjectsChecked\x12#\n" +
 	"\rbytes_checked\x18\x02 \x01(\x03R\fbytesChecked\x12!\n" +
-	"\fhas_findings\x18\x03 \x01(\bR\vhasFindings\"\x92\x05\n" +
+	"\fhas_findings\x18\x03 \x01(\bR\vhasFindings\"\xbc\x05\n" +
 	"\tSelection\x12,\n" +
 	"\x05rules\x18\x01 \x03(\v2\x16.hopcopy.v1.FilterRuleR\x05rules\x126\n" +
 	"\tfile_list\x18\x02 \x01(\v2\x19.hopcopy.v1.ListReferenceR\bfileList\x12>\n" +
@@ -4121,7 +4164,8 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\fpublish_last\x18\x04 \x03(\tR\vpublishLast\x12.\n" +
 	"\x13written_source_path\x18\x05 \x01(\tR\x11writtenSourcePath\x12!\n" +
 	"\fdeliver_once\x18\x14 \x01(\bR\vdeliverOnce\x12%\n" +
-	"\x0edelete_removed\x18\x15 \x01(\bR\rdeleteRemoved\x12&\n" +
+	"\x0edelete_removed\x18\x15 \x01(\bR\rdeleteRemoved\x12(\n" +
+	"\x0fdelete_excluded\x18\xa0\x06 \x01(\bR\x0edeleteExcluded\x12&\n" +
 	"\x0fmin_age_seconds\x18\x16 \x01(\x01R\rminAgeSeconds\x12\x1d\n" +
 	"\n" +
 	"copy_links\x18\x1e \x01(\bR\tcopyLinks\x12#\n" +
@@ -4262,7 +4306,7 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"objectsNew\x12)\n" +
 	"\x10objects_replaced\x18\x02 \x01(\x03R\x0fobjectsReplaced\x12%\n" +
 	"\x0eobjects_reused\x18\x03 \x01(\x03R\robjectsReused\x12!\n" +
-	"\fbytes_reused\x18\x04 \x01(\x03R\vbytesReused\"\x83\x04\n" +
+	"\fbytes_reused\x18\x04 \x01(\x03R\vbytesReused\"\xbc\x05\n" +
 	"\fObjectCounts\x12\x16\n" +
 	"\x06copied\x18\x01 \x01(\x03R\x06copied\x12\x16\n" +
 	"\x06reused\x18\x02 \x01(\x03R\x06reused\x12\x18\n" +
@@ -4278,7 +4322,11 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\fbytes_copied\x18\v \x01(\x03R\vbytesCopied\x12!\n" +
 	"\fbytes_reused\x18\f \x01(\x03R\vbytesReused\x12$\n" +
 	"\x0ebytes_in_place\x18\r \x01(\x03R\fbytesInPlace\x126\n" +
-	"\x04kept\x18\x0e \x03(\v2\".hopcopy.v1.ObjectCounts.KeptEntryR\x04kept\x1a7\n" +
+	"\x04kept\x18\x0e \x03(\v2\".hopcopy.v1.ObjectCounts.KeptEntryR\x04kept\x12\x1b\n" +
+	"\bexcluded\x18\xa0\x06 \x01(\x03R\bexcluded\x12*\n" +
+	"\x10deleted_excluded\x18\xa1\x06 \x01(\x03R\x0fdeletedExcluded\x12$\n" +
+	"\rkept_excluded\x18\xa2\x06 \x01(\x03R\fkeptExcluded\x12H\n" +
+	"\x12kept_excluded_keys\x18\xa3\x06 \x03(\v2\x19.hopcopy.v1.ObjectFailureR\x10keptExcludedKeys\x1a7\n" +
 	"\tKeptEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xde\x02\n" +
@@ -4545,49 +4593,50 @@ var file_hopcopy_v1_job_proto_depIdxs = []int32{
 	23, // 35: hopcopy.v1.DestinationProgress.written:type_name -> hopcopy.v1.WrittenObjects
 	24, // 36: hopcopy.v1.DestinationProgress.counts:type_name -> hopcopy.v1.ObjectCounts
 	49, // 37: hopcopy.v1.ObjectCounts.kept:type_name -> hopcopy.v1.ObjectCounts.KeptEntry
-	50, // 38: hopcopy.v1.Plan.vms:type_name -> hopcopy.v1.Plan.VmsEntry
-	28, // 39: hopcopy.v1.Plan.routes:type_name -> hopcopy.v1.Route
-	51, // 40: hopcopy.v1.Plan.vm_types:type_name -> hopcopy.v1.Plan.VmTypesEntry
-	29, // 41: hopcopy.v1.Route.links:type_name -> hopcopy.v1.Link
-	31, // 42: hopcopy.v1.Bill.links:type_name -> hopcopy.v1.LinkCharge
-	32, // 43: hopcopy.v1.Bill.vms:type_name -> hopcopy.v1.VMCharge
-	29, // 44: hopcopy.v1.LinkCharge.link:type_name -> hopcopy.v1.Link
-	54, // 45: hopcopy.v1.Event.time:type_name -> google.protobuf.Timestamp
-	6,  // 46: hopcopy.v1.SubmitJobRequest.spec:type_name -> hopcopy.v1.JobSpec
-	1,  // 47: hopcopy.v1.ListJobsRequest.states:type_name -> hopcopy.v1.JobState
-	54, // 48: hopcopy.v1.ListJobsRequest.since:type_name -> google.protobuf.Timestamp
-	52, // 49: hopcopy.v1.ListJobsRequest.labels:type_name -> hopcopy.v1.ListJobsRequest.LabelsEntry
-	18, // 50: hopcopy.v1.ListJobsResponse.jobs:type_name -> hopcopy.v1.Job
-	18, // 51: hopcopy.v1.ListJobsResponse.probes:type_name -> hopcopy.v1.Job
-	6,  // 52: hopcopy.v1.GetWatchStateRequest.spec:type_name -> hopcopy.v1.JobSpec
-	53, // 53: hopcopy.v1.WatchState.delivered_masks:type_name -> hopcopy.v1.WatchState.DeliveredMasksEntry
-	18, // 54: hopcopy.v1.WatchState.unfinished_jobs:type_name -> hopcopy.v1.Job
-	45, // 55: hopcopy.v1.Cluster.nodes:type_name -> hopcopy.v1.Node
-	34, // 56: hopcopy.v1.JobService.SubmitJob:input_type -> hopcopy.v1.SubmitJobRequest
-	14, // 57: hopcopy.v1.JobService.UploadListPiece:input_type -> hopcopy.v1.ListPiece
-	36, // 58: hopcopy.v1.JobService.GetJob:input_type -> hopcopy.v1.GetJobRequest
-	39, // 59: hopcopy.v1.JobService.ListJobs:input_type -> hopcopy.v1.ListJobsRequest
-	35, // 60: hopcopy.v1.JobService.PauseJob:input_type -> hopcopy.v1.JobReference
-	37, // 61: hopcopy.v1.JobService.ResumeJob:input_type -> hopcopy.v1.ResumeJobRequest
-	35, // 62: hopcopy.v1.JobService.CancelJob:input_type -> hopcopy.v1.JobReference
-	38, // 63: hopcopy.v1.JobService.RecordRequiredCost:input_type -> hopcopy.v1.RecordRequiredCostRequest
-	41, // 64: hopcopy.v1.JobService.GetWatchState:input_type -> hopcopy.v1.GetWatchStateRequest
-	43, // 65: hopcopy.v1.JobService.GetCluster:input_type -> hopcopy.v1.GetClusterRequest
-	18, // 66: hopcopy.v1.JobService.SubmitJob:output_type -> hopcopy.v1.Job
-	15, // 67: hopcopy.v1.JobService.UploadListPiece:output_type -> hopcopy.v1.UploadListPieceResponse
-	18, // 68: hopcopy.v1.JobService.GetJob:output_type -> hopcopy.v1.Job
-	40, // 69: hopcopy.v1.JobService.ListJobs:output_type -> hopcopy.v1.ListJobsResponse
-	18, // 70: hopcopy.v1.JobService.PauseJob:output_type -> hopcopy.v1.Job
-	18, // 71: hopcopy.v1.JobService.ResumeJob:output_type -> hopcopy.v1.Job
-	18, // 72: hopcopy.v1.JobService.CancelJob:output_type -> hopcopy.v1.Job
-	18, // 73: hopcopy.v1.JobService.RecordRequiredCost:output_type -> hopcopy.v1.Job
-	42, // 74: hopcopy.v1.JobService.GetWatchState:output_type -> hopcopy.v1.WatchState
-	44, // 75: hopcopy.v1.JobService.GetCluster:output_type -> hopcopy.v1.Cluster
-	66, // [66:76] is the sub-list for method output_type
-	56, // [56:66] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	26, // 38: hopcopy.v1.ObjectCounts.kept_excluded_keys:type_name -> hopcopy.v1.ObjectFailure
+	50, // 39: hopcopy.v1.Plan.vms:type_name -> hopcopy.v1.Plan.VmsEntry
+	28, // 40: hopcopy.v1.Plan.routes:type_name -> hopcopy.v1.Route
+	51, // 41: hopcopy.v1.Plan.vm_types:type_name -> hopcopy.v1.Plan.VmTypesEntry
+	29, // 42: hopcopy.v1.Route.links:type_name -> hopcopy.v1.Link
+	31, // 43: hopcopy.v1.Bill.links:type_name -> hopcopy.v1.LinkCharge
+	32, // 44: hopcopy.v1.Bill.vms:type_name -> hopcopy.v1.VMCharge
+	29, // 45: hopcopy.v1.LinkCharge.link:type_name -> hopcopy.v1.Link
+	54, // 46: hopcopy.v1.Event.time:type_name -> google.protobuf.Timestamp
+	6,  // 47: hopcopy.v1.SubmitJobRequest.spec:type_name -> hopcopy.v1.JobSpec
+	1,  // 48: hopcopy.v1.ListJobsRequest.states:type_name -> hopcopy.v1.JobState
+	54, // 49: hopcopy.v1.ListJobsRequest.since:type_name -> google.protobuf.Timestamp
+	52, // 50: hopcopy.v1.ListJobsRequest.labels:type_name -> hopcopy.v1.ListJobsRequest.LabelsEntry
+	18, // 51: hopcopy.v1.ListJobsResponse.jobs:type_name -> hopcopy.v1.Job
+	18, // 52: hopcopy.v1.ListJobsResponse.probes:type_name -> hopcopy.v1.Job
+	6,  // 53: hopcopy.v1.GetWatchStateRequest.spec:type_name -> hopcopy.v1.JobSpec
+	53, // 54: hopcopy.v1.WatchState.delivered_masks:type_name -> hopcopy.v1.WatchState.DeliveredMasksEntry
+	18, // 55: hopcopy.v1.WatchState.unfinished_jobs:type_name -> hopcopy.v1.Job
+	45, // 56: hopcopy.v1.Cluster.nodes:type_name -> hopcopy.v1.Node
+	34, // 57: hopcopy.v1.JobService.SubmitJob:input_type -> hopcopy.v1.SubmitJobRequest
+	14, // 58: hopcopy.v1.JobService.UploadListPiece:input_type -> hopcopy.v1.ListPiece
+	36, // 59: hopcopy.v1.JobService.GetJob:input_type -> hopcopy.v1.GetJobRequest
+	39, // 60: hopcopy.v1.JobService.ListJobs:input_type -> hopcopy.v1.ListJobsRequest
+	35, // 61: hopcopy.v1.JobService.PauseJob:input_type -> hopcopy.v1.JobReference
+	37, // 62: hopcopy.v1.JobService.ResumeJob:input_type -> hopcopy.v1.ResumeJobRequest
+	35, // 63: hopcopy.v1.JobService.CancelJob:input_type -> hopcopy.v1.JobReference
+	38, // 64: hopcopy.v1.JobService.RecordRequiredCost:input_type -> hopcopy.v1.RecordRequiredCostRequest
+	41, // 65: hopcopy.v1.JobService.GetWatchState:input_type -> hopcopy.v1.GetWatchStateRequest
+	43, // 66: hopcopy.v1.JobService.GetCluster:input_type -> hopcopy.v1.GetClusterRequest
+	18, // 67: hopcopy.v1.JobService.SubmitJob:output_type -> hopcopy.v1.Job
+	15, // 68: hopcopy.v1.JobService.UploadListPiece:output_type -> hopcopy.v1.UploadListPieceResponse
+	18, // 69: hopcopy.v1.JobService.GetJob:output_type -> hopcopy.v1.Job
+	40, // 70: hopcopy.v1.JobService.ListJobs:output_type -> hopcopy.v1.ListJobsResponse
+	18, // 71: hopcopy.v1.JobService.PauseJob:output_type -> hopcopy.v1.Job
+	18, // 72: hopcopy.v1.JobService.ResumeJob:output_type -> hopcopy.v1.Job
+	18, // 73: hopcopy.v1.JobService.CancelJob:output_type -> hopcopy.v1.Job
+	18, // 74: hopcopy.v1.JobService.RecordRequiredCost:output_type -> hopcopy.v1.Job
+	42, // 75: hopcopy.v1.JobService.GetWatchState:output_type -> hopcopy.v1.WatchState
+	44, // 76: hopcopy.v1.JobService.GetCluster:output_type -> hopcopy.v1.Cluster
+	67, // [67:77] is the sub-list for method output_type
+	57, // [57:67] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_hopcopy_v1_job_proto_init() }

@@ -30,6 +30,13 @@ type deliveryDocument struct {
 	HasInexactCounts bool `json:"has_inexact_counts,omitempty"`
 	// Kept counts, by reason, the copies that --delete has not deleted.
 	Kept map[string]int64 `json:"kept,omitempty"`
+	// KeptExcluded names the first copies that --delete-excluded cannot delete.
+	KeptExcluded []keptCopyDocument `json:"kept_excluded,omitempty"`
+}
+
+type keptCopyDocument struct {
+	report.Key
+	Cause string `json:"cause"`
 }
 
 func buildDeliveryDocument(job *hopcopyv1.Job, destinationIndex int) deliveryDocument {
@@ -40,6 +47,9 @@ func buildDeliveryDocument(job *hopcopyv1.Job, destinationIndex int) deliveryDoc
 	}
 	if counts := job.GetDestinations()[destinationIndex].GetCounts(); counts != nil {
 		document.Counts, document.Kept = report.ListStatusCounts(counts), counts.GetKept()
+		for _, kept := range counts.GetKeptExcludedKeys() {
+			document.KeptExcluded = append(document.KeptExcluded, keptCopyDocument{report.NewKey(string(kept.Key)), kept.Cause})
+		}
 		document.HasInexactCounts = job.GetDestinations()[destinationIndex].GetHasInexactCounts()
 	}
 	document.ObjectsExisting = omissions.GetObjectsExisting()
@@ -102,15 +112,33 @@ func printDeliveryDetails(output io.Writer, job *hopcopyv1.Job, destinationIndex
 	if failedCount := document.Counts[report.StatusFailed]; failedCount > 0 {
 		fmt.Fprintf(output, "  Failed\t%s\n", FormatObjectCount(failedCount))
 	}
+	counts := job.GetDestinations()[destinationIndex].GetCounts()
 	if document.ObjectsRemovedAtSource > 0 {
-		printRemovedObjects(output, job, &document)
+		printRemovedObjects(output, job, &document, counts.GetDeleted()-counts.GetDeletedExcluded())
+	}
+	if job.GetSpec().GetSelection().GetDeleteExcluded() {
+		printExcludedObjects(output, job, counts)
 	}
 	if document.HasInexactCounts {
 		fmt.Fprintf(output, "  Counts	may omit interrupted work; 'hopcopy job report %s' is exact\n", job.GetId())
 	}
 }
 
-func printRemovedObjects(output io.Writer, job *hopcopyv1.Job, document *deliveryDocument) {
+func printExcludedObjects(output io.Writer, job *hopcopyv1.Job, counts *hopcopyv1.ObjectCounts) {
+	fmt.Fprintf(output, "  Excluded\t%d copies deleted", counts.GetDeletedExcluded())
+	if pendingCount := counts.GetExcluded() - counts.GetKeptExcluded(); pendingCount > 0 {
+		fmt.Fprintf(output, ", %d to delete unless they are modified", pendingCount)
+	}
+	fmt.Fprintf(output, ", %d kept\n", counts.GetKeptExcluded())
+	for _, kept := range counts.GetKeptExcludedKeys() {
+		fmt.Fprintf(output, "\t%q: %s\n", kept.GetKey(), report.EscapeText(kept.GetCause()))
+	}
+	if otherCount := counts.GetKeptExcluded() - int64(len(counts.GetKeptExcludedKeys())); otherCount > 0 {
+		fmt.Fprintf(output, "\t%d more; 'hopcopy job report %s' lists all\n", otherCount, job.GetId())
+	}
+}
+
+func printRemovedObjects(output io.Writer, job *hopcopyv1.Job, document *deliveryDocument, deletedCount int64) {
 	deletesRemoved := job.GetSpec().GetSelection().GetDeleteRemoved()
 	var treatment string
 	if !deletesRemoved {
@@ -127,7 +155,7 @@ func printRemovedObjects(output io.Writer, job *hopcopyv1.Job, document *deliver
 	if !deletesRemoved || document.Counts == nil {
 		return
 	}
-	fmt.Fprintf(output, "  Deleted\t%d of them\n", document.Counts[report.StatusDeleted])
+	fmt.Fprintf(output, "  Deleted\t%d of them\n", deletedCount)
 	pendingCount := document.Counts[report.StatusRemovedAtSource]
 	for _, reason := range slices.Sorted(maps.Keys(document.Kept)) {
 		fmt.Fprintf(output, "  Kept\t%d of them: %s\n", document.Kept[reason], report.EscapeText(reason))

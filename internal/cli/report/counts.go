@@ -15,7 +15,7 @@ func ListStatusCounts(counts *hopcopyv1.ObjectCounts) map[Status]int64 {
 		StatusCopied: counts.GetCopied(), StatusReused: counts.GetReused(), StatusAdopted: counts.GetAdopted(),
 		StatusUnchanged: counts.GetUnchanged(), StatusPending: counts.GetPending(), StatusFailed: counts.GetFailed(),
 		StatusDeferred: counts.GetDeferred(), StatusRemovedAtSource: counts.GetRemovedAtSource(),
-		StatusDeleted: counts.GetDeleted(),
+		StatusDeleted: counts.GetDeleted(), StatusExcluded: counts.GetExcluded(),
 	}
 }
 

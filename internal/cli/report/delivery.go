@@ -19,7 +19,7 @@ func describeReceipt(jobID string, location *hopcopyv1.Location, stored *receipt
 		Key: NewKey(stored.Key), Kind: kindNames[stored.Kind], Size: stored.Size,
 		Region: location.GetRegion(), Destination: location.GetUrl(), Partner: location.GetPartner(), Status: status,
 	}
-	if stored.DestinationVersion == "" && status != StatusRemovedAtSource && status != StatusDeleted {
+	if stored.DestinationVersion == "" && status != "" && !status.IsRemoval() {
 		result.Status = StatusUnproven
 		result.Cause = "verify found the copy altered"
 		return result
@@ -56,7 +56,10 @@ func StreamDelivery(
 			if err == nil && !isUnrelated {
 				decided := decision.Decision{Action: decision.Keep, Delivery: stored.GetDelivery(delivery.JobID)}
 				if stored.State != receipt.StateDelivered {
-					decided = stored.ApplyRetirement(decision.Decision{Action: decision.Retire, Reason: decision.RemovedAtSource})
+					decided = stored.ApplyRetirement(decision.Decision{
+						Action: decision.Retire, Reason: decision.RemovedAtSource,
+						IsExcluded: stored.State == receipt.StateRemovedAtSource && stored.Flags&receipt.FlagExcluded != 0,
+					})
 				}
 				err = emit([]Result{describeReceipt(delivery.JobID, location, &stored, decided.GetStatus())})
 			}

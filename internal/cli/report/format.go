@@ -125,7 +125,7 @@ func WriteChecksumList(
 	err = WriteAll(ctx, output, formatBatches(objects, func(output *bytes.Buffer, batch [][]Result) error {
 		for _, results := range batch {
 			results = slices.DeleteFunc(results, func(result Result) bool {
-				return result.Status == StatusDeferred || result.Status == StatusDeleted ||
+				return result.Status == StatusDeferred || result.Status == StatusDeleted || result.Status == StatusExcluded ||
 					result.Status == history.UnconfirmedDeletion.GetStatus() ||
 					result.Status == StatusRemovedAtSource && !result.isDeliveredByJob
 			})

@@ -46,6 +46,7 @@ const (
 	StatusDeferred        = decision.StatusDeferred
 	StatusRemovedAtSource = decision.StatusRemovedAtSource
 	StatusDeleted         = decision.StatusDeleted
+	StatusExcluded        = decision.StatusExcluded
 )
 
 // StatusUnproven means that neither side has a record of the object, or that verify found the copy altered.
@@ -54,7 +55,7 @@ const StatusUnproven Status = "unproven"
 // Statuses lists every Status.
 var Statuses = []Status{
 	StatusCopied, StatusAdopted, StatusUnchanged, StatusFailed, StatusPending, StatusUnproven,
-	StatusDeferred, StatusRemovedAtSource, StatusDeleted, StatusReused,
+	StatusDeferred, StatusRemovedAtSource, StatusDeleted, StatusReused, StatusExcluded,
 }
 
 // Result describes one object at one destination.
@@ -216,8 +217,9 @@ func (d destination) appendResults(
 			if segment.PublishLast && result.Status == StatusPending && d.hasWithheldRemainder() {
 				result.Status = StatusDeferred
 			}
-			result.ReportedIndex = d.reportedIndex
-			objects[i] = append(objects[i], result)
+			if result.ReportedIndex = d.reportedIndex; result.Status != "" {
+				objects[i] = append(objects[i], result)
+			}
 		}
 	}
 	return err
@@ -341,14 +343,17 @@ func (d destination) addReceiptsUntil(
 	var keys []string
 	for i := range entries {
 		status := d.getPlannedStatus(&entries[i])
-		if receipts[i].Key == "" && (status == StatusUnchanged || status == StatusRemovedAtSource) {
+		if receipts[i].Key == "" &&
+			(status == StatusUnchanged || status == StatusRemovedAtSource || status == StatusExcluded) {
 			indexes = append(indexes, i)
 			keys = append(keys, entries[i].Key)
 		}
 	}
 	earlier, err := d.findNewestMatches(ctx, keys, func(i int, stored *receipt.Receipt) bool {
 		entry := &entries[indexes[i]]
-		if entry.Role == manifest.RoleAbsent {
+		if entry.Decisions[d.index].IsExcluded {
+			return !stored.State.IsTombstone() && stored.UnixSeconds <= d.job.GetSubmitTime().GetSeconds()
+		} else if entry.Role == manifest.RoleAbsent {
 			return d.isRemovedCopy(stored)
 		}
 		return !stored.State.IsTombstone() && stored.SourceVersion == entry.Version &&

@@ -35,6 +35,8 @@ type absentMerger struct {
 	nextNeeded func() (manifest.Entry, error, bool)
 	// lastMount caches findFormerMount within one range.
 	lastMount *formerMount
+	// selectedDirectories is indexed by destination. It is nil until appendExcluded needs it.
+	selectedDirectories []selectedDirectories
 }
 
 func (c *Config) addAbsentKeys(ranges pipeline.Stream[*keyRange]) pipeline.Stream[[]manifest.Entry] {
@@ -135,9 +137,14 @@ func (m *absentMerger) mergeThrough(ctx context.Context, lastKey string, next *m
 
 func (m *absentMerger) mergeKey(ctx context.Context, key string, next *manifest.Entry) error {
 	records := make([]keyRecord, len(m.Destinations))
-	var missingMask, withdrawnMask uint32
 	for index := range m.matched.receiptedKeys {
 		records[index] = m.matched.receiptedKeys[index].takeKey(key)
+	}
+	if err := m.appendExcluded(ctx, key, records); err != nil {
+		return err
+	}
+	var missingMask, withdrawnMask uint32
+	for index := range records {
 		if facts := records[index].facts; facts.Copy == decision.CopyAbsent {
 			missingMask |= 1 << index
 		} else if facts.Provenance.IsWritten() && (!facts.IsRetired || m.options.DeletesRemoved) {

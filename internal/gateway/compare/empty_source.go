@@ -34,7 +34,7 @@ func (c *Config) checkWholeListing(ctx context.Context) (err error) {
 	if err := c.checkDestinationRules(); err != nil || !c.options.DeletesRemoved {
 		return err
 	}
-	hasFile := c.hasFile.Load()
+	hasFile := c.hasFile.Load() || c.options.DeletesExcluded // A destination may lose all of its share.
 	if hasFile {
 		hasFile, err = containsFile(ctx, c.Source)
 	}

@@ -1,6 +1,7 @@
 package compare
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -36,6 +37,13 @@ type keyRange struct {
 	copies        *copyDetector
 }
 
+// isSelected reports whether the range has an entry of key that concerns the destination.
+func (r *keyRange) isSelected(key string, destinationIndex int) bool {
+	index := sort.Search(len(r.entries), func(i int) bool { return r.entries[i].Key >= key })
+	return index < len(r.entries) && r.entries[index].Key == key &&
+		r.entries[index].Decisions[destinationIndex].Action != decision.Omit
+}
+
 // A rangeMatcher compares the listing with the inventories.
 type rangeMatcher struct {
 	*Config
@@ -60,7 +68,10 @@ func (c *Config) matchInventories(batches pipeline.Stream[[]manifest.Entry]) pip
 		m := &rangeMatcher{Config: guarded, startAfter: string(c.Checkpoint.GetLastKey()), emit: emit}
 		for _, destination := range c.Destinations {
 			fetcher := &pageFetcher{Config: c, destination: destination, calls: &fetchers, pages: make(chan pageResult, 1)}
-			fetcher.requestPage(ctx, BuildFirstRequest(c.Salt, []byte(max(m.startAfter, findSelectionStart(&c.matcher)))))
+			fetcher.requestPage(
+				ctx,
+				BuildFirstRequest(c.Salt, []byte(max(m.startAfter, findSelectionStart(selectRetirable(&c.matcher, c.options))))),
+			)
 			m.inventories = append(m.inventories, newInventoryReader(c.Salt, fetcher))
 		}
 		err = batches(ctx, func(entries []manifest.Entry) (err error) {
@@ -236,6 +247,9 @@ func (m *rangeMatcher) findReceiptedKeys(matched *keyRange) (err error) {
 		if found.missing, err = inventory.takeMissing(matched.lastKey); err != nil {
 			return err
 		}
+		found.missing = slices.DeleteFunc(found.missing, func(record keyRecord) bool {
+			return record.facts.Copy == decision.CopyUnrecorded && matched.isSelected(record.key, index)
+		})
 		if inventory.finishRange(matched.lastKey) {
 			found.request = &wire.ListRemovedRequest{
 				StartAfter: []byte(max(matched.startAfter, inventory.pageStart)), LastKey: []byte(matched.lastKey),
@@ -256,7 +270,10 @@ func (m *rangeMatcher) findReceiptedKeys(matched *keyRange) (err error) {
 func (c *Config) reconcileRange(ctx context.Context, reconciler *Reconciler, matched *keyRange) error {
 	calls, ctx := errgroup.WithContext(ctx)
 	for i := range matched.receiptedKeys {
-		calls.Go(func() error { return matched.receiptedKeys[i].fetchRemoved(ctx) })
+		calls.Go(func() error {
+			keys := &matched.receiptedKeys[i]
+			return cmp.Or(keys.resolveUnrecorded(ctx, c.Source), keys.fetchRemoved(ctx))
+		})
 	}
 	calls.Go(func() error {
 		if err := reconciler.hasher.hashEntries(ctx, matched.checked); err != nil {

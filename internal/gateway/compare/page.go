@@ -36,6 +36,9 @@ type pageBuilder struct {
 	// skipped holds the ranges that concern the job only if its source has a key there.
 	skipped receipt.KeyRanges
 
+	// hasUnfinishedWriter is nil until seeksUnrecorded has needed it.
+	hasUnfinishedWriter *bool
+
 	page        *wire.ListInventoryResponse
 	keyCount    uint32
 	previousKey string
@@ -66,6 +69,9 @@ func (b *pageBuilder) addObject(ctx context.Context, object *store.Object) error
 			return err
 		}
 		b.addFingerprint(object, "", 0)
+	}
+	if err := b.addUnrecorded(ctx, object); err != nil {
+		return err
 	}
 	if b.current.Key == object.Key {
 		if err := b.advanceReceipt(); err != nil {
@@ -179,8 +185,7 @@ func (b *pageBuilder) addOrphans(ctx context.Context, next *store.Object) error 
 // isJobOutcome reports whether stored has no object because of this job, or has lost the one that this job delivered.
 // The job's later passes keep such a key, so that the newest manifest has all of its outcomes.
 func (b *pageBuilder) isJobOutcome(stored *receipt.JobReceipt) bool {
-	return stored.IsRetiredByJob && b.policy.encodeJobFlags(stored) != flagRetiredByJob &&
-		b.policy.IsSelected != nil && b.policy.IsSelected(stored.Key)
+	return stored.IsRetiredByJob && b.policy.encodeJobFlags(stored) != flagRetiredByJob && b.policy.CoversKey(stored.Key)
 }
 
 // addOrphan reports whether the page describes the receipt.
@@ -196,12 +201,16 @@ func (b *pageBuilder) addOrphan(stored *receipt.JobReceipt) bool {
 	if b.policy.SelectMissingState(orphan) == orphan.State && !b.isJobOutcome(stored) {
 		return isDelivered
 	}
-	b.missing.addReceipt(orphan, b.policy.encodeJobFlags(stored), !orphan.State.IsTombstone() || isDelivered)
-	b.missingBytes += len(orphan.Key) + len(orphan.SourceVersion)
+	b.addMissing(orphan, b.policy.encodeJobFlags(stored), !orphan.State.IsTombstone() || isDelivered)
+	return true
+}
+
+func (b *pageBuilder) addMissing(stored *receipt.Receipt, flags receiptFlags, includesVersion bool) {
+	b.missing.addReceipt(&b.policy, stored, flags, includesVersion)
+	b.missingBytes += len(stored.Key) + len(stored.SourceVersion)
 	if len(b.missing.entries) == maxAbsentCount {
 		b.flushMissing()
 	}
-	return true
 }
 
 func (b *pageBuilder) addFingerprint(object *store.Object, sourceVersion store.Version, flags receiptFlags) {
@@ -237,6 +246,11 @@ func (b *pageBuilder) finishPageIfDue(ctx context.Context, key string) error {
 	}
 	b.page.LastKey = []byte(key)
 	b.page.NextReceiptKey = []byte(b.skipped.FindNextOutside(b.current.Key))
+	if seeks, err := b.seeksUnrecorded(ctx); err != nil {
+		return err
+	} else if seeks {
+		b.page.NextReceiptKey = []byte(key + "\x00")
+	}
 	return b.finishPage(ctx)
 }
 

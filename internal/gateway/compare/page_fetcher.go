@@ -56,6 +56,6 @@ func (f *pageFetcher) findRetirableKey(page *wire.ListInventoryResponse) string 
 	if !f.RetiresReceipts || len(page.NextReceiptKey) == 0 {
 		return ""
 	}
-	candidate, _ := f.matcher.FindCandidate(string(page.NextReceiptKey))
+	candidate, _ := selectRetirable(&f.matcher, f.options).FindCandidate(string(page.NextReceiptKey))
 	return candidate
 }

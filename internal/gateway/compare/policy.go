@@ -29,6 +29,8 @@ type Policy struct {
 	// IsSelected applies the globs. It is nil with a file list, because the job then does not show what its source
 	// lacks.
 	IsSelected func(key string) bool
+	// directories is the job's key range.
+	directories selection.Directories
 	// IsExcluded, if set, reports whether an exclude rule of the job or the destination names key.
 	IsExcluded func(key string) bool
 	// MatchesSentinel applies the globs of --publish-last. It is nil if the job has none.
@@ -66,8 +68,9 @@ func NewPolicy(spec *hopcopyv1.JobSpec, destinationIndex int) (Policy, error) {
 		}
 		policy.IsExcluded = func(key string) bool { return jobMatcher.IsExcludedByRule(key) || ownMatcher.IsExcludedByRule(key) }
 	}
+	policy.directories = selection.GetDirectories(selected)
 	if jobErr == nil {
-		policy.StartAfter = findSelectionStart(jobMatcher)
+		policy.StartAfter = findSelectionStart(selectRetirable(jobMatcher, policy.Options))
 	}
 	if len(selected.GetPublishLast()) > 0 {
 		policy.MatchesSentinel = jobMatcher.IsPublishedLast
@@ -105,10 +108,22 @@ func (p *Policy) listSkippedRanges(table *receipt.Table) receipt.KeyRanges {
 	return table.OmitJobRetirements(table.ListRetiredRanges(!p.DeletesRemoved), p.JobID)
 }
 
-// coversObject reports whether stored is of an object that the job would list if it existed.
-// For a directory, that includes any key below it.
-func (p *Policy) coversObject(stored *receipt.Receipt) bool {
-	return p.IsSelected != nil && !stored.State.IsTombstone() && p.IsSelected(stored.Key)
+// CoversKey reports whether the job may retire the receipt of key: it would list that key, or deletes it as excluded.
+func (p *Policy) CoversKey(key string) bool {
+	return p.IsSelected != nil && (p.DeletesExcluded && p.directories.ContainsKey(key) || p.IsSelected(key))
+}
+
+// deletesAsExcluded reports whether the job deletes the copy of key, whether or not the source has it.
+func (p *Policy) deletesAsExcluded(key string) bool {
+	return p.DeletesExcluded && p.CoversKey(key) && !p.IsSelected(key)
+}
+
+// selectRetirable returns a matcher that includes each key that a job with matcher and options may retire.
+func selectRetirable(matcher *selection.Matcher, options decision.Options) *selection.Matcher {
+	if options.DeletesExcluded {
+		matcher, _ = selection.Compile(&hopcopyv1.Selection{Directories: matcher.GetDirectories()}) // Only a glob can fail.
+	}
+	return matcher
 }
 
 // SelectMissingState returns the next state of a receipt whose key neither the destination nor the listing has.
@@ -119,9 +134,9 @@ func (p *Policy) SelectMissingState(stored *receipt.Receipt) receipt.State {
 	switch {
 	case p.IsSelected == nil || !mayBeOwn && !isGoneFromOtherSource:
 		return stored.State
-	case p.IsSelected(stored.Key) && p.IsDeliveredOnce(stored) && mayBeConsumed(stored):
+	case p.CoversKey(stored.Key) && p.IsDeliveredOnce(stored) && mayBeConsumed(stored):
 		return receipt.StateConsumed
-	case p.IsSelected(stored.Key):
+	case p.CoversKey(stored.Key):
 		return receipt.StateForgotten
 	case mayBeOwn && !p.DeliversOnce && p.IsExcluded != nil && p.IsExcluded(stored.Key):
 		return receipt.StateExcluded

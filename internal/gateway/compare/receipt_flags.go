@@ -20,6 +20,10 @@ const (
 	flagRetiredByJob
 	flagDeletedByJob
 	flagWithdrawnByJob
+	// flagExcluded is the result of Policy.deletesAsExcluded.
+	flagExcluded
+	// flagUnrecorded marks an object without a receipt from the job's source, which only ListRemoved can describe.
+	flagUnrecorded
 	// deliveryUnit is the factor of the receipt's decision.Delivery.
 	deliveryUnit
 

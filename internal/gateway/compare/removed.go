@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
@@ -29,8 +30,8 @@ type keyRecord struct {
 	key           string
 	sourceVersion store.Version
 	facts         decision.Facts
-	// hasUnknownMount is as in flagUnknownMount.
-	hasUnknownMount bool
+	// hasUnknownMount and isExcluded are as in flagUnknownMount and flagExcluded.
+	hasUnknownMount, isExcluded bool
 }
 
 // A recordList collects the elements of one wire.ReceiptedKeys.
@@ -39,7 +40,10 @@ type recordList struct {
 	flags   []uint32
 }
 
-func (l *recordList) addReceipt(stored *receipt.Receipt, flags receiptFlags, includesVersion bool) {
+func (l *recordList) addReceipt(policy *Policy, stored *receipt.Receipt, flags receiptFlags, includesVersion bool) {
+	if policy.deletesAsExcluded(stored.Key) {
+		flags |= flagExcluded
+	}
 	entry := manifest.BuildKeyEntry(strings.Clone(stored.Key), manifest.RoleAbsent)
 	if includesVersion {
 		entry.Version = store.Version(strings.Clone(string(stored.SourceVersion)))
@@ -65,8 +69,16 @@ func decodeRecords(encoded *wire.ReceiptedKeys, state decision.Copy) ([]keyRecor
 	records := make([]keyRecord, len(segment.Entries))
 	for i := range records {
 		entry, flags := &segment.Entries[i], getFlags(encoded.Flags, i)
-		records[i] = keyRecord{entry.Key, entry.Version, flags.decodeFacts(), flags&flagUnknownMount != 0}
-		records[i].facts.Copy = state
+		records[i] = keyRecord{
+			entry.Key,
+			entry.Version,
+			flags.decodeFacts(),
+			flags&flagUnknownMount != 0,
+			flags&flagExcluded != 0,
+		}
+		if records[i].facts.Copy = state; flags&flagUnrecorded != 0 {
+			records[i].facts = decision.Facts{Copy: decision.CopyUnrecorded, Provenance: decision.ProvenanceNone}
+		}
 	}
 	return records, nil
 }
@@ -75,24 +87,16 @@ func decodeRecords(encoded *wire.ReceiptedKeys, state decision.Copy) ([]keyRecor
 func (r *InventoryServer) ListRemoved(
 	ctx context.Context, request *wire.ListRemovedRequest,
 ) (*wire.ListRemovedResponse, error) {
-	table, err := r.GetRangeTable(ctx)
-	if err != nil {
-		return nil, err
-	}
-	sourceHashes := slices.Sorted(slices.Values(request.GetKeyHashes()))
-	retired := r.policy.listSkippedRanges(table)
 	response := &wire.ListRemovedResponse{}
 	var removed recordList
 	var mounts MountRecords
-	receipts := table.IterateForJob(ctx, r.policy.JobID, string(request.GetStartAfter()), string(request.GetLastKey()))
-	for stored, err := range receipts {
+	copies := r.streamRemoved(request)
+	if len(request.GetUnrecordedKeys()) > 0 {
+		copies = r.streamRecovered(request.GetUnrecordedKeys())
+	}
+	for stored, err := range copies.Iterate(ctx) {
 		if err != nil {
 			return nil, err
-		}
-		_, isListed := slices.BinarySearch(sourceHashes, hashKey(request.GetSalt(), stored.Key))
-		isRequested := stored.IsCopyFrom(r.policy.SourceID) || stored.SourceID == "" && request.GetIncludesUnattributed()
-		if isListed || !isRequested || !r.policy.coversObject(&stored.Receipt) || retired.ContainsKey(stored.Key) {
-			continue
 		}
 		flags := r.policy.encodeFlags(&stored)
 		if r.policy.DeletesRemoved && r.policy.HasDirectorySource {
@@ -102,7 +106,7 @@ func (r *InventoryServer) ListRemoved(
 				flags |= flagUnknownMount
 			}
 		}
-		removed.addReceipt(&stored.Receipt, flags, request.GetIncludesUnattributed())
+		removed.addReceipt(&r.policy, &stored.Receipt, flags, request.GetIncludesUnattributed())
 		if len(removed.entries) < maxAbsentCount {
 			continue
 		}
@@ -116,10 +120,36 @@ func (r *InventoryServer) ListRemoved(
 	return response, nil
 }
 
-// receiptedKeys is the keys of one range that have a receipt at one destination, and that the listing may lack.
+// streamRemoved streams the receipts that request asks for.
+func (r *InventoryServer) streamRemoved(request *wire.ListRemovedRequest) pipeline.Stream[receipt.JobReceipt] {
+	return func(ctx context.Context, emit func(receipt.JobReceipt) error) error {
+		table, err := r.GetRangeTable(ctx)
+		if err != nil {
+			return err
+		}
+		sourceHashes := slices.Sorted(slices.Values(request.GetKeyHashes()))
+		retired := r.policy.listSkippedRanges(table)
+		receipts := table.IterateForJob(ctx, r.policy.JobID, string(request.GetStartAfter()), string(request.GetLastKey()))
+		for stored, err := range receipts {
+			_, isListed := slices.BinarySearch(sourceHashes, hashKey(request.GetSalt(), stored.Key))
+			isRequested := stored.IsCopyFrom(r.policy.SourceID) ||
+				stored.SourceID == "" && request.GetIncludesUnattributed() && !r.policy.deletesAsExcluded(stored.Key)
+			if err == nil && !isListed && isRequested && !stored.State.IsTombstone() && r.policy.CoversKey(stored.Key) &&
+				!retired.ContainsKey(stored.Key) {
+				err = emit(stored)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+// receiptedKeys is the keys of one range that one destination knows, and that the listing may lack.
 type receiptedKeys struct {
 	destination Destination
-	// missing holds those without an object, and removed the others.
+	// missing holds those without an object or without a receipt, and removed the others.
 	missing, removed []keyRecord
 	// encoded holds the keys that follow removed, and request, unless it is nil, asks for the keys after those.
 	encoded []*wire.ReceiptedKeys

@@ -8,6 +8,7 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -33,12 +34,21 @@ func (d *Destination) describeRetirements(ctx context.Context, target store.Stor
 	reply.Counts = &hopcopyv1.ObjectCounts{}
 	for i := range segment.Entries {
 		planned := segment.Entries[i].Decisions[0]
-		if index, isFound := findReceipt(receipts, segment.Entries[i].Key); isFound && planned.MayDelete() {
-			receipts[index].ApplyRetirement(planned).AddToCounts(reply.Counts, 0, 1)
-			if receipts[index].State == receipt.StateDeleted {
-				reply.DeletedIndexes = append(reply.DeletedIndexes, uint32(i))
-			}
+		if !planned.MayDelete() {
+			continue
 		}
+		// A copy without a receipt has changed since the listing recognized it.
+		final := decision.Decision{Action: decision.Keep, Reason: decision.ModifiedCopy, IsExcluded: planned.IsExcluded}
+		if index, isFound := findReceipt(receipts, segment.Entries[i].Key); isFound {
+			final = receipts[index].ApplyRetirement(planned)
+		}
+		if final.Reason == decision.DeletedCopy {
+			reply.DeletedIndexes = append(reply.DeletedIndexes, uint32(i))
+		} else if planned.IsExcluded {
+			planned.AddToCounts(reply.Counts, 0, -1)
+		}
+		final.AddToCounts(reply.Counts, 0, 1)
+		final.NameKeptCopy(reply.Counts, segment.Entries[i].Key)
 	}
 	return nil
 }

@@ -47,7 +47,7 @@ func (d *Destination) keepDeliveredDirectories(
 	receipts, err := d.getInventoryServer(target).LookupReceipts(ctx, slices.Sorted(maps.Keys(isKept)))
 	for _, stored := range receipts {
 		isKept[stored.Key] = stored.Key != "" && !stored.State.IsTombstone() &&
-			(!stored.IsCopyFrom(d.policy.SourceID) || !d.policy.IsSelected(stored.Key))
+			(!stored.IsCopyFrom(d.policy.SourceID) || !d.policy.CoversKey(stored.Key))
 	}
 	for i := range entries {
 		for prefix := manifest.GetParentPrefix(entries[i].Key); prefix != ""; prefix = manifest.GetParentPrefix(prefix) {

@@ -50,7 +50,13 @@ func (d *Destination) retireReceipts(ctx context.Context, target store.Store, pa
 		if err := d.protectDirectories(ctx, target, pass, &r, segment); err != nil {
 			return err
 		}
+		if err := d.recoverReceipts(ctx, target, id, segment.Entries, receipts); err != nil {
+			return err
+		}
 		if err := r.recordDeletions(ctx, id, segment.Entries, receipts); err != nil {
+			return err
+		}
+		if err := d.disownWithdrawals(ctx, target, receipts); err != nil {
 			return err
 		}
 		sentinels, err := d.inspectSentinels(ctx, target, segment.Entries)
@@ -86,6 +92,37 @@ func (d *Destination) retireReceipts(ctx context.Context, target store.Store, pa
 		}
 		return receipt.WriteFile(ctx, r.target, id, dropEmptyReceipts(receipts))
 	})
+}
+
+// recoverReceipts fills the element of receipts for each removed copy that a job from this source wrote without one.
+func (d *Destination) recoverReceipts(
+	ctx context.Context, target store.Store, id receipt.FileID, entries []manifest.Entry, receipts []receipt.Receipt,
+) error {
+	var indexes []int
+	var keys []string
+	for i := range entries {
+		planned := entries[i].Decisions[0]
+		if planned.IsRemovedCopy() && planned.Reason != decision.WithdrawnCopy && !d.policy.HasOwnReceipt(&receipts[i]) {
+			indexes, keys = append(indexes, i), append(keys, entries[i].Key)
+		}
+	}
+	if len(keys) == 0 {
+		return nil
+	}
+	// An earlier task may have deleted the copies, and the cached table may precede its file.
+	recorded, err := receipt.ReadFile(ctx, target, id)
+	if err != nil && !errors.Is(err, receipt.ErrLost) {
+		return err
+	}
+	recovered, err := d.getInventoryServer(target).RecoverReceipts(ctx, keys)
+	for i := range recovered {
+		if index, isFound := findReceipt(recorded, keys[i]); isFound {
+			receipts[indexes[i]] = recorded[index]
+		} else if recovered[i].Key != "" {
+			receipts[indexes[i]] = recovered[i]
+		}
+	}
+	return err
 }
 
 func (d *Destination) identifyRetirementFile(
@@ -141,6 +178,11 @@ func (r retirer) recordDeletions(
 ) error {
 	candidates := map[string]*receipt.Receipt{}
 	for i := range receipts {
+		if planned := entries[i].Decisions[0]; planned.IsExcluded {
+			receipts[i].Flags |= receipt.FlagExcluded
+		} else if planned.IsRemovedCopy() {
+			receipts[i].Flags &^= receipt.FlagExcluded
+		}
 		if r.deletesObject(entries[i].Decisions[0], &receipts[i]) {
 			candidates[receipts[i].Key] = &receipts[i]
 		}

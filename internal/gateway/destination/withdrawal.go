@@ -37,6 +37,29 @@ func (d *Destination) inspectSentinels(ctx context.Context, target store.Store, 
 	return sentinels, err
 }
 
+// disownWithdrawals removes receipt.FlagDeleting from the tombstones of other jobs. In this job's file, it would
+// attribute the removal to this job.
+func (d *Destination) disownWithdrawals(ctx context.Context, target store.Store, receipts []receipt.Receipt) error {
+	for i := range receipts {
+		stored := &receipts[i]
+		if stored.State != receipt.StateForgotten || stored.Flags&receipt.FlagDeleting == 0 {
+			continue
+		}
+		table, err := d.getInventoryServer(target).GetTable(ctx)
+		if err != nil {
+			return err
+		}
+		for newest, err := range table.IterateForJob(ctx, d.config.JobID, stored.Key[:len(stored.Key)-1], stored.Key) {
+			if err != nil {
+				return err
+			} else if newest.Key == stored.Key && !newest.IsRetiredByJob {
+				stored.Flags &^= receipt.FlagDeleting
+			}
+		}
+	}
+	return nil
+}
+
 // retireSentinel returns the version to delete, and sets receipt.FlagDeleting in stored. If the sentinel is absent, it
 // makes stored a tombstone. It clears stored if the sentinel stays, or is not the job's to retire.
 func (r retirer) retireSentinel(entry *manifest.Entry, facts decision.Facts, stored *receipt.Receipt,

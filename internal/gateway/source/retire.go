@@ -29,10 +29,11 @@ func confirmAbsences(ctx context.Context, source store.Store, entries []manifest
 	if _, isBucket := source.(store.ProviderChecker); !isBucket {
 		return nil
 	}
+	needsAbsence := func(d decision.Decision) bool { return d.Action == decision.Delete && !d.IsExcluded }
 	var keys []string
 	for i := range entries {
 		// A server on a file system also finds a directory that has no marker.
-		if e := &entries[i]; e.GetMask(decision.Delete) != 0 && !strings.HasSuffix(e.Key, "/") {
+		if e := &entries[i]; slices.ContainsFunc(e.Decisions, needsAbsence) && !strings.HasSuffix(e.Key, "/") {
 			keys = append(keys, e.Key)
 		}
 	}

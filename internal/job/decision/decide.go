@@ -2,7 +2,11 @@
 // I/O. docs/selection.md states the rules for users, and journal/one-decision-per-key.md their reasons.
 package decision
 
-import hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+import (
+	"cmp"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+)
 
 // The values of Options.Existing.
 const (
@@ -16,6 +20,8 @@ const (
 type Options struct {
 	Existing                                    hopcopyv1.ExistingPolicy
 	DeletesRemoved, DeliversOnce, SkipsArchived bool
+	// DeletesExcluded has no effect without DeletesRemoved.
+	DeletesExcluded bool
 }
 
 // NewOptions returns the options of selection, which may be nil.
@@ -23,6 +29,7 @@ func NewOptions(selection *hopcopyv1.Selection) Options {
 	return Options{
 		Existing: selection.GetExisting(), DeletesRemoved: selection.GetDeleteRemoved(),
 		DeliversOnce: selection.GetDeliverOnce(), SkipsArchived: selection.GetSkipArchived(),
+		DeletesExcluded: selection.GetDeleteExcluded(),
 	}
 }
 
@@ -36,8 +43,10 @@ func Decide(facts Facts, options Options) Decision {
 		facts.Copy = CopyAbsent
 	}
 	switch facts.Source {
-	case SourceUnselected, SourceUnknown:
+	case SourceUnknown:
 		return Decision{Action: Omit}
+	case SourceUnselected:
+		return decideUnselected(facts, options)
 	case SourceUnreadable:
 		return Decision{Action: Fail, Reason: SourceFailure}
 	case SourceVanished:
@@ -135,6 +144,22 @@ func classifyOtherContent(facts Facts) Reason {
 // MaySetMode reports whether the job may give an equal object the mode and time of its source.
 func MaySetMode(facts Facts, options Options) bool {
 	return !options.IsConditional() || classifyOtherContent(facts) == OutdatedCopy && facts.Provenance != ProvenanceAdopted
+}
+
+// decideUnselected deletes what decideRemoved would. It reports every other object, and leaves its receipt as it is.
+func decideUnselected(facts Facts, options Options) Decision {
+	if !options.DeletesRemoved || !options.DeletesExcluded || facts.Copy == CopyUnknown {
+		return Decision{Action: Omit}
+	}
+	decided := decideRemoved(facts, options)
+	switch {
+	case decided.Reason == MissingCopy:
+		return Decision{Action: Retire, Reason: MissingCopy}
+	case !decided.MayDelete():
+		decided = Decision{Action: Keep, Reason: cmp.Or(decided.Reason, NotWritten)}
+	}
+	decided.IsExcluded = true
+	return decided
 }
 
 func decideRemoved(facts Facts, options Options) Decision {

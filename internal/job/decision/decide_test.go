@@ -15,8 +15,8 @@ var existingPolicies = []hopcopyv1.ExistingPolicy{UpdateExisting, ReplaceExistin
 
 func iterateOptions(yield func(Options) bool) {
 	for _, existing := range existingPolicies {
-		for bits := range 1 << 3 {
-			if !yield(Options{existing, bits&1 != 0, bits&2 != 0, bits&4 != 0}) {
+		for bits := range 1 << 4 {
+			if !yield(Options{existing, bits&1 != 0, bits&2 != 0, bits&4 != 0, bits&8 != 0}) {
 				return
 			}
 		}
@@ -68,6 +68,10 @@ func (o outcome) isListed() bool { return o.Source <= SourceArchived || o.Source
 
 func (o outcome) isRemoved() bool { return o.Source == SourceAbsent || o.Source == SourceUnmounted }
 
+func (o outcome) isExcluded() bool {
+	return o.Source == SourceUnselected && o.DeletesRemoved && o.DeletesExcluded
+}
+
 func (o outcome) isAbsent() bool {
 	return o.Copy == CopyAbsent || o.Copy == CopyConsumed && !o.DeliversOnce
 }
@@ -97,9 +101,9 @@ type invariant struct {
 
 var invariants = []invariant{
 	{
-		"only --delete deletes, and only a key that the source is known to lack",
+		"only --delete deletes, and only a key that the source is known to lack, or with --delete-excluded an excluded one",
 		func(o outcome) bool { return o.decided.Action == Delete },
-		func(o outcome) bool { return o.DeletesRemoved && o.Source == SourceAbsent },
+		func(o outcome) bool { return o.DeletesRemoved && o.Source == SourceAbsent || o.isExcluded() },
 	},
 	{
 		"only an unchanged object that a job from this source wrote is deleted",
@@ -114,12 +118,25 @@ var invariants = []invariant{
 	{
 		"--delete removes every other unchanged copy that it wrote",
 		func(o outcome) bool {
-			return o.DeletesRemoved && o.Source == SourceAbsent && o.Provenance == ProvenanceWritten &&
+			return (o.DeletesRemoved && o.Source == SourceAbsent || o.isExcluded()) && o.Provenance == ProvenanceWritten &&
 				o.isUnchangedSinceRecord() && (!o.IsFromCopy || o.Existing == ReplaceExisting)
 		},
 		func(o outcome) bool {
 			return o.decided.Action == Delete && (o.decided.Reason == RefusedDeletion) == o.IsDeletionRefused
 		},
+	},
+	{
+		"--delete-excluded deletes each object of an excluded key, or says why it stays and leaves its receipt",
+		func(o outcome) bool { return o.isExcluded() && o.Copy.Exists() },
+		func(o outcome) bool {
+			return o.decided.GetStatus() == StatusExcluded &&
+				(o.decided.Action == Delete || o.decided.Action == Keep && o.decided.DescribeKeptCopy() != "")
+		},
+	},
+	{
+		"only an object of an excluded key has the status excluded",
+		func(o outcome) bool { return o.decided.GetStatus() == StatusExcluded },
+		func(o outcome) bool { return o.isExcluded() && o.Copy.Exists() },
 	},
 	{
 		"a removed key leaves the records of another source alone",
@@ -168,7 +185,9 @@ var invariants = []invariant{
 	},
 	{
 		"a key about which the listing says nothing has no outcome",
-		func(o outcome) bool { return o.Source == SourceUnknown || o.Source == SourceUnselected },
+		func(o outcome) bool {
+			return o.Source == SourceUnknown || o.Source == SourceUnselected && !o.isExcluded()
+		},
 		func(o outcome) bool { return o.decided == Decision{Action: Omit} },
 	},
 	{
@@ -326,7 +345,8 @@ func TestEachOptionAffectsOnlyItsOwnKeys(t *testing.T) {
 	t.Parallel()
 	for o := range iterateOutcomes() {
 		other := o.Options
-		other.DeletesRemoved = o.DeletesRemoved == o.isRemoved()
+		other.DeletesRemoved = o.DeletesRemoved == (o.isRemoved() || o.Source == SourceUnselected)
+		other.DeletesExcluded = o.DeletesExcluded == (o.Source == SourceUnselected)
 		other.DeliversOnce = o.DeliversOnce == (o.Copy == CopyConsumed)
 		other.SkipsArchived = o.SkipsArchived == (o.Source == SourceArchived)
 		if Decide(o.Facts, other) != o.decided {

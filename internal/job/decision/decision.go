@@ -134,6 +134,9 @@ const (
 	// DeletedCopy is a removed key whose copy the job has deleted.
 	DeletedCopy
 
+	// TakenCopy is an excluded key whose copy the recipient has taken between the listing and the deletion.
+	TakenCopy
+
 	// OtherSource is other content that a job from another source was the last to write or verify.
 	OtherSource
 	// Incomplete is a deferred key without a sentinel in or above its directory. A manifest omits it if it is new.
@@ -153,6 +156,8 @@ type Decision struct {
 	KeepsMode bool
 	// ReliesOnReceipt means that only a receipt has shown the sentinel of a Withdraw to have the source's content.
 	ReliesOnReceipt bool
+	// IsExcluded means that the Reason of a removed key applies to one that the destination does not select.
+	IsExcluded bool
 	// Delivery is that of the receipt on which a Keep or a Check relies, or of a MissingCopy.
 	Delivery Delivery
 	// Version is that of the object in place: the one to adopt, or the only one that a conditional write may replace.
@@ -200,7 +205,7 @@ func (d Decision) DescribeFailure(destinationIndexes ...int) string {
 	return subject + object + "; to overwrite it, use --existing replace"
 }
 
-// IsRemovedCopy reports whether the destination has a copy from this source of a key that the source lacks.
+// IsRemovedCopy reports whether the destination has a copy of a key that the source lacks, or that is excluded.
 func (d Decision) IsRemovedCopy() bool {
 	return d.Action == Delete || d.Action == Retire && d.Reason != MissingCopy ||
 		d.Action == Keep && d.Reason != NoReason && d.Reason != UnattributedCopy && d.Reason != DeletedCopy

@@ -14,7 +14,8 @@ const (
 	SourceArchived
 	// SourceUnreadable is a key that cannot be listed or read, or that fails its listed checksum.
 	SourceUnreadable
-	// SourceUnselected is a listed key that the destination does not select.
+	// SourceUnselected is a key that the rules of the job or of the destination exclude. Its object counts only if it has
+	// a record from this source, or if the source has the key.
 	SourceUnselected
 	// SourceAbsent is a key that the listing of its directory lacks.
 	SourceAbsent

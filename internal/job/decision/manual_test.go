@@ -88,6 +88,8 @@ func TestTableOfTheManualMatchesDecide(t *testing.T) {
 			for _, existing := range existingPolicies {
 				actual = append(actual, describeOutcome(facts, Options{Existing: existing}))
 			}
+			facts.Source = SourceUnselected
+			require.Equal(t, cells[len(cells)-1], describeOutcome(facts, Options{DeletesRemoved: true, DeletesExcluded: true}))
 			facts.Source = SourceAbsent
 			require.Equal(t, cells, append(actual, describeOutcome(facts, Options{DeletesRemoved: true})), "%+v", facts)
 		}

@@ -46,9 +46,16 @@ const (
 	StatusDeferred Status = "deferred"
 	// StatusRemovedAtSource means that a job delivered the object from this source, which no longer has it.
 	StatusRemovedAtSource Status = "removed_at_source"
-	// StatusDeleted means that the job deleted such an object.
+	// StatusExcluded means that the destination has a copy of a key that it no longer selects.
+	StatusExcluded Status = "excluded"
+	// StatusDeleted means that the job deleted an object of either kind.
 	StatusDeleted Status = "deleted"
 )
+
+// IsRemoval reports whether s is the outcome of a key that the source lacks, or that is excluded.
+func (s Status) IsRemoval() bool {
+	return s == StatusRemovedAtSource || s == StatusExcluded || s == StatusDeleted
+}
 
 // GetStatus returns the outcome of a key while d is its decision, or "" if the key has none at that destination.
 // A task changes it only by a receipt or a failure, either of which gives the key another decision.
@@ -56,6 +63,8 @@ func (d Decision) GetStatus() Status {
 	switch {
 	case d.Reason == DeletedCopy:
 		return StatusDeleted
+	case d.IsExcluded:
+		return StatusExcluded
 	case d.IsRemovedCopy(), d.Reason == MissingCopy && d.Delivery != NotDelivered:
 		return StatusRemovedAtSource
 	case d.Action == Omit, Retiring.Contains(d.Action):
@@ -87,10 +96,19 @@ func (d Decision) DescribeKeptCopy() string {
 		return "the source is itself a copy, so it may be the original"
 	case MissingMount:
 		return "its mount at the source may be missing"
+	case TakenCopy:
+		return "the recipient took it just before its deletion"
 	case RefusedDeletion:
 		return "the store refused to delete it, or the sentinel above it"
 	}
 	return ""
+}
+
+// NameKeptCopy adds key to the excluded copies that have to stay, if d says so.
+func (d Decision) NameKeptCopy(counts *hopcopyv1.ObjectCounts, key string) {
+	if d.IsExcluded && d.DescribeKeptCopy() != "" {
+		counts.AddKeptExcluded(key, d.DescribeKeptCopy())
+	}
 }
 
 // AddToCounts counts objectCount keys of one size with the decision d. A negative objectCount subtracts them.
@@ -117,6 +135,11 @@ func (d Decision) AddToCounts(counts *hopcopyv1.ObjectCounts, size units.Bytes, 
 		counts.Deferred += objectCount
 	case StatusDeleted:
 		counts.Deleted += objectCount
+		if d.IsExcluded {
+			counts.DeletedExcluded += objectCount
+		}
+	case StatusExcluded:
+		counts.Excluded += objectCount
 	case StatusRemovedAtSource:
 		counts.RemovedAtSource += objectCount
 		if reason := d.DescribeKeptCopy(); reason != "" {

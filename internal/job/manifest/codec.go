@@ -43,6 +43,7 @@ const (
 	decisionHasDelivery
 	decisionReliesOnReceipt
 	decisionHasAttributes
+	decisionIsExcluded
 	reasonUnit
 )
 
@@ -195,7 +196,7 @@ func writeDecision(writer *recordfile.Writer, entry *Entry, index int) {
 		selectBit(decided.KeepsMode, decisionKeepsMode) | selectBit(decided.Version != "", decisionHasVersion) |
 		selectBit(decided.Cause != "", decisionHasCause) | selectBit(decided.ReliesOnReceipt, decisionReliesOnReceipt) |
 		selectBit(decided.Delivery != decision.NotDelivered, decisionHasDelivery) |
-		selectBit(decided.AttributesHash != 0, decisionHasAttributes))
+		selectBit(decided.AttributesHash != 0, decisionHasAttributes) | selectBit(decided.IsExcluded, decisionIsExcluded))
 	if decided.AttributesHash != 0 {
 		writer.WriteUint(decided.AttributesHash)
 	}
@@ -220,7 +221,7 @@ func readDecision(reader *recordfile.Reader, entry *Entry, index int) {
 	flags := reader.ReadUint((uint64(decision.MaxReason)+1)*reasonUnit - 1)
 	decided.Reason = decision.Reason(flags / reasonUnit)
 	decided.IsNew, decided.KeepsMode = flags&decisionIsNew != 0, flags&decisionKeepsMode != 0
-	decided.ReliesOnReceipt = flags&decisionReliesOnReceipt != 0
+	decided.ReliesOnReceipt, decided.IsExcluded = flags&decisionReliesOnReceipt != 0, flags&decisionIsExcluded != 0
 	if flags&decisionHasAttributes != 0 {
 		decided.AttributesHash = reader.ReadUint(math.MaxUint64)
 	}

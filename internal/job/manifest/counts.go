@@ -64,6 +64,9 @@ func countDecision(summary *wire.Segment, entry *Entry, destinationIndex int) {
 	decided := &entry.Decisions[destinationIndex]
 	decided.AddToCounts(summary.Counts[destinationIndex], entry.Size, 1)
 	switch {
+	case decided.IsExcluded:
+		decided.NameKeptCopy(summary.Counts[destinationIndex], entry.Key)
+		return
 	case entry.Role == RoleAbsent:
 		if decided.GetStatus() != "" {
 			getOmissions().AddRemovedKey(entry.Key)

@@ -40,10 +40,14 @@ func (r *Receipt) GetDelivery(jobID string) decision.Delivery {
 
 // ApplyRetirement returns the decision of a removed key after its task, which has written r. planned is the listing's.
 func (r *Receipt) ApplyRetirement(planned decision.Decision) decision.Decision {
-	kept := decision.Decision{Action: decision.Keep}
+	kept := decision.Decision{Action: decision.Keep, IsExcluded: planned.IsExcluded}
 	switch {
 	case r.State == StateDeleted:
-		kept.Reason = decision.DeletedCopy
+		kept.Reason, kept.IsExcluded = decision.DeletedCopy, r.Flags&FlagExcluded != 0
+	case planned.IsExcluded && r.State.IsTombstone() && r.Kind == store.KindDirectory:
+		return decision.Decision{Action: decision.Omit} // Its entries have their own outcomes.
+	case planned.IsExcluded && r.State.IsTombstone() && planned.MayDelete():
+		kept.Reason = decision.TakenCopy
 	case planned.Action != decision.Delete,
 		r.State == StateDelivered,
 		r.Flags&(FlagDeleting|FlagDeletionRefused) == FlagDeleting:

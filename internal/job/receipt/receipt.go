@@ -87,6 +87,8 @@ const (
 	flagCorrupt
 	// flagAttributes is stored with an AttributesHash.
 	flagAttributes
+	// FlagExcluded means that a job has retired the receipt because it excludes the key, which the source may have.
+	FlagExcluded
 )
 
 // SourceID identifies the location of a source. It is empty in a receipt of format version 1.
@@ -259,7 +261,7 @@ func Decode(content []byte) ([]Receipt, error) {
 			receipt.SourceID = SourceID(reader.ReadDelta(string(previous.SourceID)))
 			receipt.UnixSeconds = previous.UnixSeconds + reader.ReadInt()
 			receipt.State = State(reader.ReadUint(uint64(StateConsumed)))
-			receipt.Flags = Flags(reader.ReadUint(uint64(flagAttributes<<1 - 1)))
+			receipt.Flags = Flags(reader.ReadUint(uint64(FlagExcluded<<1 - 1)))
 		}
 		if receipt.Flags&flagAttributes != 0 {
 			receipt.Flags &^= flagAttributes

@@ -126,7 +126,7 @@ func (v verifier) verifyObject(ctx context.Context, located locatedReceipt) (ver
 		verified.Status = StatusAltered
 		verified.isSilent = located.MatchesObject(object)
 		verified.found = object
-	case located.State == StateRemovedAtSource:
+	case located.State == StateRemovedAtSource && located.Flags&FlagExcluded == 0:
 		verified.Status = StatusRemovedAtSource
 	}
 	return verified, nil

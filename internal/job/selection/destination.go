@@ -77,6 +77,8 @@ func ValidateDelivery(spec *hopcopyv1.JobSpec) error {
 		return errors.New("selection.requires_sentinels needs complete_only and directories")
 	case selected.GetDeleteRemoved() && selected.GetFileList() != nil:
 		return errors.New("--delete needs a complete listing, and cannot be combined with --files-from")
+	case selected.GetDeleteExcluded() && !selected.GetDeleteRemoved():
+		return errors.New("--delete-excluded needs --delete")
 	case selected.GetConfirmMounts() && (!selected.GetDeleteRemoved() || !hasDirectorySource):
 		return errors.New("--confirm-mounts needs --delete, and a source that is a directory")
 	}

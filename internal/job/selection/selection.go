@@ -128,6 +128,8 @@ func FindDifference(a, b *hopcopyv1.Selection) string {
 		return "--deliver-once"
 	case a.GetDeleteRemoved() != b.GetDeleteRemoved():
 		return "--delete"
+	case a.GetDeleteExcluded() != b.GetDeleteExcluded():
+		return "--delete-excluded"
 	case a.GetConfirmMounts() != b.GetConfirmMounts():
 		return "--confirm-mounts"
 	case a.GetMinAgeSeconds() != b.GetMinAgeSeconds():

@@ -40,7 +40,7 @@ type Copy struct {
 	// Filters holds the rules of each destination that has any.
 	Filters                                             map[Path][]Rule
 	Deletes, DeliversOnce, PublishesLast, SkipsArchived bool
-	IsCompleteOnly                                      bool
+	IsCompleteOnly, DeletesExcluded                     bool
 	AssumesCompression                                  bool
 	MinAge                                              time.Duration
 	// Directories holds those of --directory, each with its final "/".
@@ -61,6 +61,7 @@ func parseCopy(arguments []string) (*Copy, error) {
 	flags.SetOutput(io.Discard)
 	flags.StringVar((*string)(&c.Existing), "existing", string(PolicyUpdate), "")
 	flags.BoolVar(&c.Deletes, "delete", false, "")
+	flags.BoolVar(&c.DeletesExcluded, "delete-excluded", false, "")
 	flags.BoolVar(&c.DeliversOnce, "deliver-once", false, "")
 	flags.BoolVar(&c.PublishesLast, "publish-last", false, "")
 	flags.BoolVar(&c.IsCompleteOnly, "complete-only", false, "")
@@ -76,6 +77,9 @@ func parseCopy(arguments []string) (*Copy, error) {
 	}
 	if !slices.Contains([]Policy{PolicyUpdate, PolicyReplace, PolicySkip, PolicyFail}, c.Existing) {
 		return nil, fmt.Errorf("--existing is %q, which is no policy", c.Existing)
+	}
+	if c.DeletesExcluded && !c.Deletes {
+		return nil, errors.New("--delete-excluded needs --delete")
 	}
 	var roots []Path
 	for _, argument := range flags.Args() {

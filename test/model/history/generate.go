@@ -19,9 +19,11 @@ type flagChoice struct {
 	alternatives []string
 }
 
+const deleteExcluded = "--delete --delete-excluded"
+
 var flagChoices = []flagChoice{
 	{0.45, []string{"--existing=replace", "--existing=replace", "--existing=skip", "--existing=fail"}},
-	{0.45, []string{"--delete"}},
+	{0.45, []string{"--delete", "--delete", "--delete", deleteExcluded}},
 	{0.3, []string{"--deliver-once"}},
 	{0.5, []string{"--publish-last"}},
 	{0.2, []string{"--skip-archived"}},
@@ -72,6 +74,8 @@ var faults = [][]string{
 type theme struct {
 	keys  []string
 	flags []flagChoice
+	// redrawProbability, if set, is that of the generator.
+	redrawProbability float64
 }
 
 var (
@@ -81,8 +85,16 @@ var (
 		{},
 		{},
 		{keys: []string{"a", "z"}},
-		{[]string{"run2/DONE", "run2/OK", "run2/a"}, []flagChoice{publishLast, {0.6, []string{"--existing=skip"}}}},
-		{[]string{"DONE", "run1/DONE", "run1/a"}, []flagChoice{publishLast, {0.5, []string{"--rule=-DONE"}}}},
+		{
+			keys:  []string{"run2/DONE", "run2/OK", "run2/a"},
+			flags: []flagChoice{publishLast, {0.6, []string{"--existing=skip"}}},
+		},
+		{keys: []string{"DONE", "run1/DONE", "run1/a"}, flags: []flagChoice{publishLast, {0.5, []string{"--rule=-DONE"}}}},
+		{redrawProbability: 0.7, flags: []flagChoice{
+			{0.8, []string{deleteExcluded}},
+			{0.3, []string{"--rule=-/run1/", "--rule=-a", "--rule=+/run1/"}},
+			{0.5, []string{"--rule=DESTINATION:-/run2/", "--rule=DESTINATION:-DONE", "--rule=DESTINATION:+/run1/"}},
+		}},
 	}
 )
 
@@ -180,6 +192,7 @@ func (g *generator) applyTheme(drawn theme) {
 	if drawn.keys != nil {
 		g.keys = drawn.keys
 	}
+	g.redrawProbability = max(g.redrawProbability, drawn.redrawProbability)
 	g.flagChoices = slices.Clone(flagChoices)
 	for _, themed := range drawn.flags {
 		index := slices.IndexFunc(flagChoices, func(choice flagChoice) bool {

@@ -57,6 +57,8 @@ func (s outcomeSet) String() string {
 func (t *target) predictOutcomes() outcomeSet {
 	source := t.source.object
 	switch {
+	case t.isExcluded():
+		return t.predictExclusion()
 	case !t.isSelected():
 		return outcomeIgnored
 	case source == nil:
@@ -200,13 +202,37 @@ func (t *target) isOwnCopy(condition func(*receipt) certainty) certainty {
 func (t *target) isDeletable() certainty {
 	copied := t.copy.object
 	switch {
-	case !t.job.Deletes || !t.isSelected() || t.job.isFromCopy && t.job.Existing != history.PolicyReplace:
+	case !t.job.Deletes || !t.isSelected() && !t.isExcluded() || t.job.isFromCopy && t.job.Existing != history.PolicyReplace:
 		return no
 	case copied.IsCorrupt:
 		return maybe
 	}
-	// A copy without a receipt may stay.
+	// A copy that has replaced one with a receipt may count as edited until a job has completed.
+	hasOlderReceipt := slices.ContainsFunc(
+		t.copy.receipts,
+		func(r *receipt) bool { return r.Value != copied.Value && !r.isIntent },
+	)
+	if t.isOwnWrite() && !hasOlderReceipt {
+		return yes
+	}
 	return min(t.isOwnCopy(isWritten), max(maybe, t.findReceipt(copied.Content, isWritten)))
+}
+
+// isOwnWrite reports whether a job between the same roots has written the copy, and a later one must recognize that,
+// with or without a receipt.
+func (t *target) isOwnWrite() bool {
+	copied := t.copy.object
+	return copied.writtenFrom == t.sourcePath && copied.writtenRoot == t.root && !copied.isLate && !copied.IsArchived &&
+		!copied.IsCorrupt && !t.hasOtherSource() && !t.copy.hasSeveralRoots
+}
+
+// predictExclusion requires a row for each object that stays, unless its key is neither the source's nor recorded.
+func (t *target) predictExclusion() outcomeSet {
+	outcomes := t.predictRemoval()
+	if t.copy.object != nil && t.source.object != nil && outcomes != outcomeDeleted {
+		return outcomes&^outcomeIgnored | outcomeKept
+	}
+	return outcomes
 }
 
 func (t *target) predictRemoval() outcomeSet {
@@ -220,7 +246,7 @@ func (t *target) predictRemoval() outcomeSet {
 			kept |= outcomeKept
 		}
 	}
-	if t.findReceipt(copied.Content, isAny) == yes {
+	if t.findReceipt(copied.Content, isAny) == yes || t.isOwnWrite() {
 		kept = outcomeKept
 	}
 	// Without --delete, only the job that finds a removal reports it.

@@ -166,7 +166,7 @@ func (t *target) recordPossibleListing() {
 		// A copy that --delete has found edited, also in its metadata, no longer counts as written.
 		copied := t.copy.object
 		return copied != nil &&
-			(r.Content != copied.Content || t.job.Deletes && t.wasAbsentAtSource() && r.Label != copied.Label)
+			(r.Content != copied.Content || t.job.Deletes && t.mayBeRemoved() && r.Label != copied.Label)
 	})
 	for _, version := range t.job.listSourceVersions(t.key) {
 		switch copied := t.copy.object; {
@@ -185,6 +185,12 @@ func (t *target) recordPossibleListing() {
 		}
 	}
 }
+
+// isExcluded reports whether the job deletes the copy because it does not select the key.
+func (t *target) isExcluded() bool { return t.job.DeletesExcluded && !t.isSelected() }
+
+// mayBeRemoved reports whether a listing may treat the key as one that the source lacks.
+func (t *target) mayBeRemoved() bool { return t.isExcluded() || t.wasAbsentAtSource() }
 
 func (t *target) isSelected() bool {
 	return t.job.ownsKey(t.key) && matchRules(t.job.Rules, t.key) && matchRules(t.job.Filters[t.root], t.key)

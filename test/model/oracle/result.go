@@ -123,7 +123,7 @@ func (t *target) checkRow(row Row) outcomeSet {
 	outcome, isKnown := map[string]outcomeSet{
 		"": outcomeIgnored, "copied": outcomeSent, "reused": outcomeSent, "adopted": outcomePresent,
 		"unchanged": outcomePresent, "failed": outcomeFailed, "deferred": outcomeDeferred, "pending": outcomePending,
-		"removed_at_source": outcomeKept, "deleted": outcomeDeleted,
+		"removed_at_source": outcomeKept, "excluded": outcomeKept, "deleted": outcomeDeleted,
 	}[row.Status]
 	if outcome == outcomePresent && t.isWritten {
 		outcome = outcomeSent // A later listing has found a write whose receipt was lost.
@@ -134,6 +134,8 @@ func (t *target) checkRow(row Row) outcomeSet {
 	switch {
 	case outcome&outcomesDelivered != 0 && !t.hasSourceContent(row.Content):
 		isTrue = false
+	case outcome == outcomeKept:
+		isTrue = (row.Status == "excluded") == t.isExcluded()
 	case t.isCopyContended:
 	case outcome&outcomesDelivered != 0:
 		// A job may send a sentinel again, and find that an earlier one from its source has written it.
@@ -170,7 +172,7 @@ func (t *target) checkOutcome(actual map[*target]outcomeSet, result Result) {
 		expected |= convertToCertainty(isChange).chooseOutcomes(outcomeFailed, 0)
 		expected |= convertToCertainty(expected&outcomeDeleted != 0).chooseOutcomes(outcomeKept, 0)
 	}
-	if expected&(outcomeDeleted|outcomeKept) != 0 && t.job.mayBeEmpty() {
+	if expected&(outcomeDeleted|outcomeKept) != 0 && t.job.mayBeEmpty() && !t.job.DeletesExcluded {
 		expected |= outcomeKept | outcomeIgnored // Nothing is deleted if the source has no file.
 	}
 	switch outcome := actual[t]; {
@@ -194,7 +196,7 @@ func (t *target) hasIncompleteDirectory(actual map[*target]outcomeSet) bool {
 
 func (t *target) updateReceipts(outcome outcomeSet) {
 	for _, r := range t.copy.receipts {
-		r.isSourceGone = r.isSourceGone || r.source == t.sourcePath && t.wasAbsentAtSource()
+		r.isSourceGone = r.isSourceGone || r.source == t.sourcePath && t.mayBeRemoved()
 	}
 	switch copied := t.copy.object; {
 	case t.isCopyContended && len(t.job.listSourceVersions(t.key)) == 1 && t.job.DeliversOnce && copied == nil &&

@@ -31,7 +31,10 @@ func (t *target) listCovered() []*target {
 
 // hasUnsettledDirectory reports whether the job may find a reason to withdraw the sentinel t.
 func (t *target) hasUnsettledDirectory() bool {
-	return slices.ContainsFunc(append(t.listCovered(), t), func(other *target) bool {
+	hasExclusion := slices.ContainsFunc(t.job.listTargets(t.root), func(other *target) bool {
+		return t.coversKey(other) && other.isExcluded() && (other.expected != outcomeIgnored || other.isCopyContended)
+	})
+	return hasExclusion || slices.ContainsFunc(append(t.listCovered(), t), func(other *target) bool {
 		isRecent := other.isRecent(t.job.startTime) != no
 		// A listing cannot tell a modified copy, which --delete keeps, from one that it deletes.
 		isDeletionCandidate := t.job.Deletes && other.expected&(outcomeDeleted|outcomeKept) != 0

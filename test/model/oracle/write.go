@@ -82,7 +82,7 @@ func (t *target) checkDirectoryOpen() {
 
 func (t *target) checkDeletion() {
 	switch {
-	case t.wasAbsentAtSource() && t.isDeletable() != no:
+	case t.mayBeRemoved() && t.isDeletable() != no:
 	case !t.isSentinel() || t.isWithdrawable() == no:
 		t.job.model.AddViolation("forbidden deletion", "%s, which has %v", t.path, t.copy.object.Value)
 	case !t.hasUnsettledDirectory():

@@ -27,6 +27,7 @@ func countInterruptedTask(pass *wire.PassProgress, task *wire.SegmentTask, resul
 			merged = proto.CloneOf(reported)
 		}
 		merged.Deleted = max(earlier.Deleted, reported.GetDeleted())
+		merged.DeletedExcluded = max(earlier.DeletedExcluded, reported.GetDeletedExcluded())
 		if totals.InterruptedCounts == nil {
 			totals.InterruptedCounts = map[uint64]*hopcopyv1.ObjectCounts{}
 		}
@@ -63,17 +64,20 @@ func raiseRestoredCounts(restored *wire.PassProgress, task *wire.FinishTask, res
 	totals := restored.Destinations[task.DestinationIndex]
 	marked, found := totals.Counts, result.Counts[0]
 	raised := marked.ApplyResults(&hopcopyv1.ObjectCounts{
-		Copied:      max(found.GetCopied()-marked.GetCopied(), 0),
-		Reused:      max(found.GetReused()-marked.GetReused(), 0),
-		Adopted:     max(found.GetAdopted()-marked.GetAdopted(), 0),
-		Deleted:     max(found.GetDeleted()-marked.GetDeleted(), 0),
-		Replaced:    max(found.GetReplaced()-marked.GetReplaced(), 0),
+		Copied:   max(found.GetCopied()-marked.GetCopied(), 0),
+		Reused:   max(found.GetReused()-marked.GetReused(), 0),
+		Adopted:  max(found.GetAdopted()-marked.GetAdopted(), 0),
+		Deleted:  max(found.GetDeleted()-marked.GetDeleted(), 0),
+		Replaced: max(found.GetReplaced()-marked.GetReplaced(), 0),
+
+		DeletedExcluded: max(found.GetDeletedExcluded()-marked.GetDeletedExcluded(), 0),
+
 		BytesCopied: max(found.GetBytesCopied()-marked.GetBytesCopied(), 0),
 		BytesReused: max(found.GetBytesReused()-marked.GetBytesReused(), 0),
 		// The mark's sum includes the unchanged objects, which have no receipt of this pass.
 		BytesInPlace: max(found.GetBytesInPlace()-marked.GetBytesInPlace(), 0),
 	})
-	if raised.Pending >= 0 && raised.RemovedAtSource >= 0 {
+	if raised.Pending >= 0 && raised.RemovedAtSource >= 0 && raised.Excluded >= 0 {
 		totals.Counts = raised
 	}
 }

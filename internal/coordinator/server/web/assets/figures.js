@@ -3,7 +3,7 @@ import { formatBytes, formatCount, formatDuration, formatMoney, formatRate, form
 
 // The statuses of 'job report' for the keys that the source has, and for those that it no longer has.
 const LISTED_STATUSES = ["copied", "reused", "adopted", "unchanged", "pending", "failed", "deferred"];
-const REMOVED_STATUSES = ["removedAtSource", "deleted"];
+const REMOVED_STATUSES = ["removedAtSource", "excluded", "deleted"];
 
 // A job of an older release has no counts by status.
 function computeFailedShare(job, { counts }) {

@@ -1,0 +1,89 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestDeleteExcludedRemovesOneDestinationsCopiesAndNamesThoseThatStay(t *testing.T) {
+	f := newFixture(t)
+	f.startCluster()
+	f.writeSourceKeys(
+		"run1/Done",
+		"run1/S1/reads",
+		"run1/S2/lane/reads",
+		"run2/S1/reads",
+		"run2/S2/edited",
+		"run2/S2/found",
+	)
+	require.NoError(t, os.Mkdir(filepath.Join(f.source, "run1/S2/empty"), 0o755))
+	writePartnerFile := func(key, content string) string {
+		path := filepath.Join(f.destinations[0], key)
+		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o755))
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o644))
+		return path
+	}
+	foundPath := writePartnerFile("run2/S2/found", "run2/S2/found")
+	flags := []string{"--max-cost", "1", "--publish-last", "Done"}
+	f.runCopy(0, flags...)
+	editedPath := writePartnerFile("run2/S2/edited", "an edit")
+	notesPath := writePartnerFile("notes", "the partner's own")
+
+	flags = append(flags, "--destination-filter", "1="+f.writeList("+ S1/\n+ Done\n- **\n"), "--delete-excluded")
+	require.Contains(
+		t,
+		f.cli.RunCommand(f.ctx, f.buildCopyArguments(flags...)...).Stderr,
+		"--delete-excluded needs --delete",
+	)
+	flags = append(flags, "--delete")
+	f.runCopy(1, append(flags, "--dry-run")...)
+	require.FileExists(t, filepath.Join(f.destinations[0], "run1/S2/lane/reads"))
+
+	job := f.runCopy(1, flags...)
+	require.Equal(t, "done", job.State)
+	require.Equal(t, map[string]string{
+		"run1/Done": "copied", "run1/S1/reads": "unchanged", "run2/S1/reads": "unchanged", "run1/S2/empty/": "deleted",
+		"run1/S2/lane/reads": "deleted", "run2/S2/edited": "excluded", "run2/S2/found": "excluded",
+	}, f.getStatuses(job, 0))
+	require.NoDirExists(t, filepath.Join(f.destinations[0], "run1/S2"))
+	require.FileExists(t, filepath.Join(f.destinations[1], "run1/S2/lane/reads"))
+	require.FileExists(t, notesPath)
+	status := f.readOutput(1, "job", "wait", job.ID)
+	require.Contains(t, status, `"run2/S2/edited": it was changed after its delivery`)
+	require.Contains(t, status, `"run2/S2/found": no job from this source is known to have written its content`)
+
+	f.runCopy(1, flags...)
+	require.NoError(t, os.Remove(editedPath))
+	require.NoError(t, os.Remove(foundPath))
+	f.runCopy(0, flags...)
+	require.True(t, fetchDocument[verification](f, 0, "verify", f.destinations[0]).Complete)
+}
+
+func TestDeleteExcludedNamesCopiesWhoseReceiptsAreLost(t *testing.T) {
+	f := newSingleDestinationFixture(t)
+	f.writeSourceKeys("S1/reads", "S2/reads")
+	f.runCopy(0, "--max-cost", "1", "--include", "/S1/")
+	f.removeMatches(f.destinations[0], ".hopcopy")
+	job := f.runCopy(1, "--max-cost", "1", "--include", "/S2/", "--delete", "--delete-excluded")
+	require.Equal(t, map[string]string{"S1/reads": "excluded", "S2/reads": "copied"}, f.getStatuses(job, 0))
+}
+
+func TestDeleteExcludedRemovesAWholeShare(t *testing.T) {
+	f := newSingleDestinationFixture(t)
+	f.writeSourceKeys("S1/reads")
+	f.runCopy(0, "--max-cost", "1")
+	job := f.runCopy(
+		0,
+		"--max-cost",
+		"1",
+		"--destination-filter",
+		"1="+f.writeList("- **\n"),
+		"--delete",
+		"--delete-excluded",
+	)
+	require.Equal(t, map[string]string{"S1/reads": "deleted"}, f.getStatuses(job, 0))
+	require.NoDirExists(t, filepath.Join(f.destinations[0], "S1"))
+}
