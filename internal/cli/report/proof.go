@@ -31,8 +31,7 @@ func describeHistoryCommand(job *hopcopyv1.Job) string {
 
 // isRemoved reports whether the entry describes a copy that the source no longer delivers to this destination.
 func (d destination) isRemoved(entry *manifest.Entry) bool {
-	status := d.getPlannedStatus(entry)
-	return status == StatusRemovedAtSource || status == StatusDeleted
+	return d.getPlannedStatus(entry).IsRemoval()
 }
 
 // needsEarlierProof reports whether the files of earlier jobs may add to what the job's own have proved.

@@ -200,7 +200,18 @@ func OpenHistory(ctx context.Context, destination store.Metadata) (*Table, error
 }
 
 // ListUnfinished returns the deliveries that ended unfinished, and that no later job has completed.
-func ListUnfinished(ctx context.Context, destination store.Metadata) (deliveries []Delivery, err error) {
+func ListUnfinished(ctx context.Context, destination store.Metadata) ([]Delivery, error) {
+	deliveries, err := listWriters(ctx, destination)
+	return slices.DeleteFunc(deliveries, func(delivery Delivery) bool { return !delivery.IsUnfinished }), err
+}
+
+// KeepAsWriter records that delivery, although complete, may have deferred a key that it had written without a receipt.
+func KeepAsWriter(ctx context.Context, destination store.Metadata, delivery *Delivery) error {
+	return writeDocument(ctx, destination.WriteMetadata, unfinishedDirectory+"/"+delivery.JobID, delivery)
+}
+
+// listWriters is ListUnfinished with the deliveries of KeepAsWriter.
+func listWriters(ctx context.Context, destination store.Metadata) (deliveries []Delivery, err error) {
 	names := listNames(destination, unfinishedDirectory, func(string) bool { return true })
 	err = pipeline.Map(names, checkConcurrency, func(ctx context.Context, name string) (*Delivery, error) {
 		delivery, err := readDocument[Delivery](ctx, destination, name)
@@ -223,7 +234,7 @@ func ListUnfinished(ctx context.Context, destination store.Metadata) (deliveries
 func ResolveUnfinished(
 	ctx context.Context, destination store.Metadata, completed Origin, hasDeferrals bool,
 ) (remaining []Origin, err error) {
-	deliveries, err := ListUnfinished(ctx, destination)
+	deliveries, err := listWriters(ctx, destination)
 	for i := 0; i < len(deliveries) && err == nil; i++ {
 		delivery, name := &deliveries[i], unfinishedDirectory+"/"+deliveries[i].JobID
 		coversSelection := completed.SelectionID == "" || completed.SelectionID == delivery.SelectionID
@@ -237,7 +248,9 @@ func ResolveUnfinished(
 			delivery.Directories = uncovered
 			err = writeDocument(ctx, destination.WriteMetadata, name, delivery)
 		}
-		remaining = append(remaining, delivery.Origin)
+		if delivery.IsUnfinished {
+			remaining = append(remaining, delivery.Origin)
+		}
 	}
 	return remaining, err
 }
@@ -245,7 +258,7 @@ func ResolveUnfinished(
 // ListUnfinishedWriters returns the jobs that have ended unfinished, and those that own the destination, whose EndTime
 // is zero. They may have written objects without receipts.
 func ListUnfinishedWriters(ctx context.Context, destination store.Metadata) ([]Delivery, error) {
-	writers, err := ListUnfinished(ctx, destination)
+	writers, err := listWriters(ctx, destination)
 	owner, ownerErr := readDocument[Owner](ctx, destination, ownerName)
 	claims := []RangeClaim{{Owner: owner}}
 	if owner.IsShared() {

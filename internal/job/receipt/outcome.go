@@ -43,7 +43,7 @@ func (r *Receipt) ApplyRetirement(planned decision.Decision) decision.Decision {
 	kept := decision.Decision{Action: decision.Keep, IsExcluded: planned.IsExcluded}
 	switch {
 	case r.State == StateDeleted:
-		kept.Reason, kept.IsExcluded = decision.DeletedCopy, r.Flags&FlagExcluded != 0
+		kept.Reason, kept.IsExcluded = decision.DeletedCopy, planned.IsExcluded || r.Flags&FlagExcluded != 0
 	case planned.IsExcluded && r.State.IsTombstone() && r.Kind == store.KindDirectory:
 		return decision.Decision{Action: decision.Omit} // Its entries have their own outcomes.
 	case planned.IsExcluded && r.State.IsTombstone() && planned.MayDelete():

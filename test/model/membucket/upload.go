@@ -124,6 +124,9 @@ func (c *client) CompleteUpload(ctx context.Context, target bucket.Upload, parts
 				contents = append(contents, staged.content)
 			}
 			published := bucket.Target{Name: target.Name, Precondition: target.Precondition, Attributes: found.attributes}
+			if !c.bucket.HasContentTags { // Cloud Storage composes the object with the attributes of that request.
+				published.Attributes = target.Attributes
+			}
 			version, err := c.bucket.publishObject(request, published, bytes.Join(contents, nil), len(parts))
 			if err == nil {
 				delete(c.bucket.uploads, target.ID)
