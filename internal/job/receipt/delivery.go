@@ -200,9 +200,14 @@ func OpenHistory(ctx context.Context, destination store.Metadata) (*Table, error
 }
 
 // ListUnfinished returns the deliveries that ended unfinished, and that no later job has completed.
-func ListUnfinished(ctx context.Context, destination store.Metadata) ([]Delivery, error) {
-	deliveries, err := listWriters(ctx, destination)
-	return slices.DeleteFunc(deliveries, func(delivery Delivery) bool { return !delivery.IsUnfinished }), err
+func ListUnfinished(ctx context.Context, destination store.Metadata) (unfinished []Delivery, _ error) {
+	writers, err := listWriters(ctx, destination)
+	for _, writer := range writers {
+		if writer.IsUnfinished {
+			unfinished = append(unfinished, writer)
+		}
+	}
+	return unfinished, err
 }
 
 // KeepAsWriter records that delivery, although complete, may have deferred a key that it had written without a receipt.
