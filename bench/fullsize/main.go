@@ -49,6 +49,9 @@ var (
 	azureIngress       = flag.Float64("azure-gbps", 120, "ingress of an Azure storage account under --store-limits")
 	listingConcurrency = flag.Int("list-requests", 75, "concurrent listing requests under --store-limits")
 	outage             = flag.Duration("outage", 0, "cut off the last destination at 20%, at most until the first is done")
+	downTarget         = flag.String("down", "", fmt.Sprintf("take one of %v down", simulation.OutageTargets))
+	downPhase          = flag.String("down-in", "copy", fmt.Sprintf("phase of --down: one of %v", simulation.OutagePhases))
+	downDuration       = flag.Duration("down-for", time.Hour, "duration of --down, which the ideal does not have")
 	slowStoreShare     = flag.Float64("slow-store", 0,
 		"limit the last destination's store to this part of the ideal's rate")
 	placement = flag.String(
@@ -95,6 +98,9 @@ func runCommand() error {
 		return fmt.Errorf("--step is %v, expected a positive duration of at most %v", *step, simulation.MaxStep)
 	case *parallelism < 1 || !(*sizeGB > 0):
 		return fmt.Errorf("--parallel is %d and --size-gb is %v, expected positive values", *parallelism, *sizeGB)
+	}
+	if err := new(buildLongOutage()).Validate(); err != nil {
+		return err
 	}
 	network, err := profile.LoadOrBuiltin(*profileDirectory)
 	if err != nil {

@@ -51,6 +51,8 @@ type report struct {
 	// ForfeitUSD is what the ledger counts as spent beyond the invoice.
 	ForfeitUSD float64 `json:"forfeit_usd"`
 	UnspentUSD float64 `json:"unspent_usd"`
+	// OutageUSD is what the job spent on anything but new payload during --down, and its recovery from it.
+	OutageUSD float64 `json:"outage_usd,omitempty"`
 
 	VMCount         int             `json:"vm_count"`
 	DeathCount      int             `json:"death_count"`
@@ -80,6 +82,15 @@ func loadScenario(network *profile.Profile, seed uint64) (*scenario.Scenario, er
 	})
 }
 
+func buildLongOutage() simulation.Outage {
+	if *downTarget == "" {
+		return simulation.Outage{}
+	}
+	return simulation.Outage{
+		Target: simulation.OutageTarget(*downTarget), Phase: simulation.OutagePhase(*downPhase), Duration: *downDuration,
+	}
+}
+
 func (r *report) simulateJob(network *profile.Profile) error {
 	s, err := loadScenario(network, r.Seed)
 	if err != nil {
@@ -104,6 +115,7 @@ func (r *report) simulateJob(network *profile.Profile) error {
 	}
 	options := simulation.RunOptions{HasExactListings: *hasExactListings, TimelineInterval: *timelineInterval}
 	options.Outage = *outage
+	options.LongOutage = buildLongOutage()
 	options.Step = *step
 	options.KeysPerGB = *keysPerGB
 	if *hasLargeFaults {
@@ -164,6 +176,7 @@ func (r *report) setResult(result *simulation.Result) {
 	r.ControlUSD = invoice.Control.USD()
 	r.ForfeitUSD = (units.Money(job.SpentNanodollars) - invoice.Total()).USD()
 	r.UnspentUSD = r.CapUSD - units.Money(job.SpentNanodollars).USD()
+	r.OutageUSD = result.OutageCost.USD()
 	r.VMCount = result.VMCount
 	r.DeathCount = result.DeathCount
 	r.PlanCount = result.PlanCount

@@ -15,8 +15,8 @@ func addSchedulingFlags(command *cobra.Command) *hopcopyv1.JobSpec {
 		Labels: addLabelFlag(command, "attach `NAME=VALUE` to the job, for job lists and spend reports (repeatable)"),
 	}
 	command.Flags().Func("retry-for",
-		"wait out an outage for this `duration` before pausing (default: the planned duration, at least 1m plus "+
-			"three VM boots)",
+		"wait out an outage for this `duration` before pausing (default: the planned duration and at least 6h, or "+
+			"1m plus three VM boots for a store or region that has never answered)",
 		func(text string) error {
 			duration, err := units.ParseDuration(text)
 			if duration < 0 {

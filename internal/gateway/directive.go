@@ -159,6 +159,10 @@ func (g *gateway) prepareTask(task *wire.Task) (func() (*wire.TaskResult, error)
 				units.Bytes(assigned.assignment.GetChunkBytes()))
 			return &wire.TaskResult{Measurement: measurement}, err
 		}, nil
+	case task.GetStoreProbe() != nil && assigned.stores != nil:
+		return func() (*wire.TaskResult, error) {
+			return &wire.TaskResult{}, assigned.stores.probeStore(dispatchCtx, int(task.GetStoreProbe().GetLocationIndex()))
+		}, nil
 	case task.GetVerify() != nil && assigned.getVerifier != nil:
 		return func() (*wire.TaskResult, error) { return assigned.runVerifyTask(g.ctx, task) }, nil
 	case task.GetSegment() != nil && assigned.source != nil:

@@ -1380,6 +1380,7 @@ type Task struct {
 	//	*Task_Finish
 	//	*Task_Probe
 	//	*Task_Verify
+	//	*Task_StoreProbe
 	Kind          isTask_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1481,6 +1482,15 @@ func (x *Task) GetVerify() *VerifyTask {
 	return nil
 }
 
+func (x *Task) GetStoreProbe() *StoreProbeTask {
+	if x != nil {
+		if x, ok := x.Kind.(*Task_StoreProbe); ok {
+			return x.StoreProbe
+		}
+	}
+	return nil
+}
+
 type isTask_Kind interface {
 	isTask_Kind()
 }
@@ -1505,6 +1515,10 @@ type Task_Verify struct {
 	Verify *VerifyTask `protobuf:"bytes,21,opt,name=verify,proto3,oneof"`
 }
 
+type Task_StoreProbe struct {
+	StoreProbe *StoreProbeTask `protobuf:"bytes,740,opt,name=store_probe,json=storeProbe,proto3,oneof"`
+}
+
 func (*Task_List) isTask_Kind() {}
 
 func (*Task_Segment) isTask_Kind() {}
@@ -1514,6 +1528,54 @@ func (*Task_Finish) isTask_Kind() {}
 func (*Task_Probe) isTask_Kind() {}
 
 func (*Task_Verify) isTask_Kind() {}
+
+func (*Task_StoreProbe) isTask_Kind() {}
+
+// A StoreProbeTask makes one read request, and ends with STORE_OUTAGE if the store does not answer it.
+type StoreProbeTask struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 is the source, and i+1 destination i.
+	LocationIndex uint32 `protobuf:"varint,1,opt,name=location_index,json=locationIndex,proto3" json:"location_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreProbeTask) Reset() {
+	*x = StoreProbeTask{}
+	mi := &file_wire_control_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreProbeTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreProbeTask) ProtoMessage() {}
+
+func (x *StoreProbeTask) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_control_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreProbeTask.ProtoReflect.Descriptor instead.
+func (*StoreProbeTask) Descriptor() ([]byte, []int) {
+	return file_wire_control_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *StoreProbeTask) GetLocationIndex() uint32 {
+	if x != nil {
+		return x.LocationIndex
+	}
+	return 0
+}
 
 // A Pass is one listing of the source. A job starts another when manifests, receipts or staged parts are lost.
 type Pass struct {
@@ -1529,7 +1591,7 @@ type Pass struct {
 
 func (x *Pass) Reset() {
 	*x = Pass{}
-	mi := &file_wire_control_proto_msgTypes[12]
+	mi := &file_wire_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1603,7 @@ func (x *Pass) String() string {
 func (*Pass) ProtoMessage() {}
 
 func (x *Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[12]
+	mi := &file_wire_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1616,7 @@ func (x *Pass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pass.ProtoReflect.Descriptor instead.
 func (*Pass) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{12}
+	return file_wire_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Pass) GetNumber() uint32 {
@@ -1593,7 +1655,7 @@ type FencingToken struct {
 
 func (x *FencingToken) Reset() {
 	*x = FencingToken{}
-	mi := &file_wire_control_proto_msgTypes[13]
+	mi := &file_wire_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1605,7 +1667,7 @@ func (x *FencingToken) String() string {
 func (*FencingToken) ProtoMessage() {}
 
 func (x *FencingToken) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[13]
+	mi := &file_wire_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1618,7 +1680,7 @@ func (x *FencingToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FencingToken.ProtoReflect.Descriptor instead.
 func (*FencingToken) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{13}
+	return file_wire_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FencingToken) GetJobId() string {
@@ -1683,7 +1745,7 @@ type ListTask struct {
 
 func (x *ListTask) Reset() {
 	*x = ListTask{}
-	mi := &file_wire_control_proto_msgTypes[14]
+	mi := &file_wire_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1757,7 @@ func (x *ListTask) String() string {
 func (*ListTask) ProtoMessage() {}
 
 func (x *ListTask) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[14]
+	mi := &file_wire_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1770,7 @@ func (x *ListTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTask.ProtoReflect.Descriptor instead.
 func (*ListTask) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{14}
+	return file_wire_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListTask) GetCheckpoint() *ListCheckpoint {
@@ -1816,7 +1878,7 @@ type SplitTerms struct {
 
 func (x *SplitTerms) Reset() {
 	*x = SplitTerms{}
-	mi := &file_wire_control_proto_msgTypes[15]
+	mi := &file_wire_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +1890,7 @@ func (x *SplitTerms) String() string {
 func (*SplitTerms) ProtoMessage() {}
 
 func (x *SplitTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[15]
+	mi := &file_wire_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +1903,7 @@ func (x *SplitTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitTerms.ProtoReflect.Descriptor instead.
 func (*SplitTerms) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{15}
+	return file_wire_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SplitTerms) GetMinKeyCount() int64 {
@@ -1879,7 +1941,7 @@ type ShardSummary struct {
 
 func (x *ShardSummary) Reset() {
 	*x = ShardSummary{}
-	mi := &file_wire_control_proto_msgTypes[16]
+	mi := &file_wire_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +1953,7 @@ func (x *ShardSummary) String() string {
 func (*ShardSummary) ProtoMessage() {}
 
 func (x *ShardSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[16]
+	mi := &file_wire_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +1966,7 @@ func (x *ShardSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSummary.ProtoReflect.Descriptor instead.
 func (*ShardSummary) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{16}
+	return file_wire_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShardSummary) GetKeys() *KeyRange {
@@ -1940,7 +2002,7 @@ type ShardSplit struct {
 
 func (x *ShardSplit) Reset() {
 	*x = ShardSplit{}
-	mi := &file_wire_control_proto_msgTypes[17]
+	mi := &file_wire_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2014,7 @@ func (x *ShardSplit) String() string {
 func (*ShardSplit) ProtoMessage() {}
 
 func (x *ShardSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[17]
+	mi := &file_wire_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2027,7 @@ func (x *ShardSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSplit.ProtoReflect.Descriptor instead.
 func (*ShardSplit) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{17}
+	return file_wire_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShardSplit) GetPoints() []*SplitPoint {
@@ -1994,7 +2056,7 @@ type SplitPoint struct {
 
 func (x *SplitPoint) Reset() {
 	*x = SplitPoint{}
-	mi := &file_wire_control_proto_msgTypes[18]
+	mi := &file_wire_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2006,7 +2068,7 @@ func (x *SplitPoint) String() string {
 func (*SplitPoint) ProtoMessage() {}
 
 func (x *SplitPoint) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[18]
+	mi := &file_wire_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,7 +2081,7 @@ func (x *SplitPoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitPoint.ProtoReflect.Descriptor instead.
 func (*SplitPoint) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{18}
+	return file_wire_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SplitPoint) GetKey() []byte {
@@ -2062,7 +2124,7 @@ type ListBatch struct {
 
 func (x *ListBatch) Reset() {
 	*x = ListBatch{}
-	mi := &file_wire_control_proto_msgTypes[19]
+	mi := &file_wire_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2074,7 +2136,7 @@ func (x *ListBatch) String() string {
 func (*ListBatch) ProtoMessage() {}
 
 func (x *ListBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[19]
+	mi := &file_wire_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2087,7 +2149,7 @@ func (x *ListBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatch.ProtoReflect.Descriptor instead.
 func (*ListBatch) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{19}
+	return file_wire_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListBatch) GetTaskId() uint64 {
@@ -2187,7 +2249,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_wire_control_proto_msgTypes[20]
+	mi := &file_wire_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2199,7 +2261,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[20]
+	mi := &file_wire_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2212,7 +2274,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{20}
+	return file_wire_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Segment) GetIndex() uint64 {
@@ -2362,7 +2424,7 @@ type LostRange struct {
 
 func (x *LostRange) Reset() {
 	*x = LostRange{}
-	mi := &file_wire_control_proto_msgTypes[21]
+	mi := &file_wire_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2374,7 +2436,7 @@ func (x *LostRange) String() string {
 func (*LostRange) ProtoMessage() {}
 
 func (x *LostRange) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[21]
+	mi := &file_wire_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2387,7 +2449,7 @@ func (x *LostRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostRange.ProtoReflect.Descriptor instead.
 func (*LostRange) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{21}
+	return file_wire_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LostRange) GetCompletionIndex() uint64 {
@@ -2446,7 +2508,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_wire_control_proto_msgTypes[22]
+	mi := &file_wire_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2458,7 +2520,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[22]
+	mi := &file_wire_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2471,7 +2533,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{22}
+	return file_wire_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Demand) GetDestinationMask() uint32 {
@@ -2586,7 +2648,7 @@ type SegmentTask struct {
 
 func (x *SegmentTask) Reset() {
 	*x = SegmentTask{}
-	mi := &file_wire_control_proto_msgTypes[23]
+	mi := &file_wire_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2598,7 +2660,7 @@ func (x *SegmentTask) String() string {
 func (*SegmentTask) ProtoMessage() {}
 
 func (x *SegmentTask) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[23]
+	mi := &file_wire_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2611,7 +2673,7 @@ func (x *SegmentTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentTask.ProtoReflect.Descriptor instead.
 func (*SegmentTask) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{23}
+	return file_wire_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SegmentTask) GetIndex() uint64 {
@@ -2755,7 +2817,7 @@ type FinishTask struct {
 
 func (x *FinishTask) Reset() {
 	*x = FinishTask{}
-	mi := &file_wire_control_proto_msgTypes[24]
+	mi := &file_wire_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2767,7 +2829,7 @@ func (x *FinishTask) String() string {
 func (*FinishTask) ProtoMessage() {}
 
 func (x *FinishTask) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[24]
+	mi := &file_wire_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2780,7 +2842,7 @@ func (x *FinishTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishTask.ProtoReflect.Descriptor instead.
 func (*FinishTask) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{24}
+	return file_wire_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FinishTask) GetDestinationIndex() uint32 {
@@ -2891,7 +2953,7 @@ type ProbeTask struct {
 
 func (x *ProbeTask) Reset() {
 	*x = ProbeTask{}
-	mi := &file_wire_control_proto_msgTypes[25]
+	mi := &file_wire_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2903,7 +2965,7 @@ func (x *ProbeTask) String() string {
 func (*ProbeTask) ProtoMessage() {}
 
 func (x *ProbeTask) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[25]
+	mi := &file_wire_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2916,7 +2978,7 @@ func (x *ProbeTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeTask.ProtoReflect.Descriptor instead.
 func (*ProbeTask) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{25}
+	return file_wire_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ProbeTask) GetLimits() *v1.LinkProbe {
@@ -2986,7 +3048,7 @@ type TaskResult struct {
 
 func (x *TaskResult) Reset() {
 	*x = TaskResult{}
-	mi := &file_wire_control_proto_msgTypes[26]
+	mi := &file_wire_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2998,7 +3060,7 @@ func (x *TaskResult) String() string {
 func (*TaskResult) ProtoMessage() {}
 
 func (x *TaskResult) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[26]
+	mi := &file_wire_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3011,7 +3073,7 @@ func (x *TaskResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskResult.ProtoReflect.Descriptor instead.
 func (*TaskResult) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{26}
+	return file_wire_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TaskResult) GetTaskId() uint64 {
@@ -3277,7 +3339,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_wire_control_proto_msgTypes[27]
+	mi := &file_wire_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3289,7 +3351,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[27]
+	mi := &file_wire_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3302,7 +3364,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{27}
+	return file_wire_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Report) GetAddress() string {
@@ -3587,7 +3649,7 @@ type WaitTimes struct {
 
 func (x *WaitTimes) Reset() {
 	*x = WaitTimes{}
-	mi := &file_wire_control_proto_msgTypes[28]
+	mi := &file_wire_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3599,7 +3661,7 @@ func (x *WaitTimes) String() string {
 func (*WaitTimes) ProtoMessage() {}
 
 func (x *WaitTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[28]
+	mi := &file_wire_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3612,7 +3674,7 @@ func (x *WaitTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitTimes.ProtoReflect.Descriptor instead.
 func (*WaitTimes) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{28}
+	return file_wire_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WaitTimes) GetLinkNanos() int64 {
@@ -3666,7 +3728,7 @@ type StoreSample struct {
 
 func (x *StoreSample) Reset() {
 	*x = StoreSample{}
-	mi := &file_wire_control_proto_msgTypes[29]
+	mi := &file_wire_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3678,7 +3740,7 @@ func (x *StoreSample) String() string {
 func (*StoreSample) ProtoMessage() {}
 
 func (x *StoreSample) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[29]
+	mi := &file_wire_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3691,7 +3753,7 @@ func (x *StoreSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreSample.ProtoReflect.Descriptor instead.
 func (*StoreSample) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{29}
+	return file_wire_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StoreSample) GetSalt() uint64 {
@@ -3741,7 +3803,7 @@ type SampledObject struct {
 
 func (x *SampledObject) Reset() {
 	*x = SampledObject{}
-	mi := &file_wire_control_proto_msgTypes[30]
+	mi := &file_wire_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3753,7 +3815,7 @@ func (x *SampledObject) String() string {
 func (*SampledObject) ProtoMessage() {}
 
 func (x *SampledObject) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[30]
+	mi := &file_wire_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3766,7 +3828,7 @@ func (x *SampledObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampledObject.ProtoReflect.Descriptor instead.
 func (*SampledObject) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{30}
+	return file_wire_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SampledObject) GetIdentity() uint32 {
@@ -3815,7 +3877,7 @@ type LinkReport struct {
 
 func (x *LinkReport) Reset() {
 	*x = LinkReport{}
-	mi := &file_wire_control_proto_msgTypes[31]
+	mi := &file_wire_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3827,7 +3889,7 @@ func (x *LinkReport) String() string {
 func (*LinkReport) ProtoMessage() {}
 
 func (x *LinkReport) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[31]
+	mi := &file_wire_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3840,7 +3902,7 @@ func (x *LinkReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReport.ProtoReflect.Descriptor instead.
 func (*LinkReport) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{31}
+	return file_wire_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LinkReport) GetRegion() string {
@@ -4041,7 +4103,7 @@ const file_wire_control_proto_rawDesc = "" +
 	"\rcapacity_gbps\x18\t \x01(\x01R\fcapacityGbps\"&\n" +
 	"\n" +
 	"RegionPath\x12\x18\n" +
-	"\aregions\x18\x01 \x03(\tR\aregions\"\xb8\x02\n" +
+	"\aregions\x18\x01 \x03(\tR\aregions\"\xf8\x02\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x04pass\x18\x02 \x01(\v2\x10.hopcopy.v1.PassR\x04pass\x12*\n" +
@@ -4049,8 +4111,12 @@ const file_wire_control_proto_rawDesc = "" +
 	"\asegment\x18\x04 \x01(\v2\x17.hopcopy.v1.SegmentTaskH\x00R\asegment\x120\n" +
 	"\x06finish\x18\x05 \x01(\v2\x16.hopcopy.v1.FinishTaskH\x00R\x06finish\x12-\n" +
 	"\x05probe\x18\x06 \x01(\v2\x15.hopcopy.v1.ProbeTaskH\x00R\x05probe\x120\n" +
-	"\x06verify\x18\x15 \x01(\v2\x16.hopcopy.v1.VerifyTaskH\x00R\x06verifyB\x06\n" +
-	"\x04kind\"\x87\x01\n" +
+	"\x06verify\x18\x15 \x01(\v2\x16.hopcopy.v1.VerifyTaskH\x00R\x06verify\x12>\n" +
+	"\vstore_probe\x18\xe4\x05 \x01(\v2\x1a.hopcopy.v1.StoreProbeTaskH\x00R\n" +
+	"storeProbeB\x06\n" +
+	"\x04kind\"7\n" +
+	"\x0eStoreProbeTask\x12%\n" +
+	"\x0elocation_index\x18\x01 \x01(\rR\rlocationIndex\"\x87\x01\n" +
 	"\x04Pass\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12(\n" +
 	"\x10start_unix_nanos\x18\x02 \x01(\x03R\x0estartUnixNanos\x12=\n" +
@@ -4338,7 +4404,7 @@ func file_wire_control_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_wire_control_proto_goTypes = []any{
 	(GatewayMode)(0),           // 0: hopcopy.v1.GatewayMode
 	(TaskOutcome)(0),           // 1: hopcopy.v1.TaskOutcome
@@ -4354,49 +4420,50 @@ var file_wire_control_proto_goTypes = []any{
 	(*OutgoingLink)(nil),       // 11: hopcopy.v1.OutgoingLink
 	(*RegionPath)(nil),         // 12: hopcopy.v1.RegionPath
 	(*Task)(nil),               // 13: hopcopy.v1.Task
-	(*Pass)(nil),               // 14: hopcopy.v1.Pass
-	(*FencingToken)(nil),       // 15: hopcopy.v1.FencingToken
-	(*ListTask)(nil),           // 16: hopcopy.v1.ListTask
-	(*SplitTerms)(nil),         // 17: hopcopy.v1.SplitTerms
-	(*ShardSummary)(nil),       // 18: hopcopy.v1.ShardSummary
-	(*ShardSplit)(nil),         // 19: hopcopy.v1.ShardSplit
-	(*SplitPoint)(nil),         // 20: hopcopy.v1.SplitPoint
-	(*ListBatch)(nil),          // 21: hopcopy.v1.ListBatch
-	(*Segment)(nil),            // 22: hopcopy.v1.Segment
-	(*LostRange)(nil),          // 23: hopcopy.v1.LostRange
-	(*Demand)(nil),             // 24: hopcopy.v1.Demand
-	(*SegmentTask)(nil),        // 25: hopcopy.v1.SegmentTask
-	(*FinishTask)(nil),         // 26: hopcopy.v1.FinishTask
-	(*ProbeTask)(nil),          // 27: hopcopy.v1.ProbeTask
-	(*TaskResult)(nil),         // 28: hopcopy.v1.TaskResult
-	(*Report)(nil),             // 29: hopcopy.v1.Report
-	(*WaitTimes)(nil),          // 30: hopcopy.v1.WaitTimes
-	(*StoreSample)(nil),        // 31: hopcopy.v1.StoreSample
-	(*SampledObject)(nil),      // 32: hopcopy.v1.SampledObject
-	(*LinkReport)(nil),         // 33: hopcopy.v1.LinkReport
-	nil,                        // 34: hopcopy.v1.Directive.SplitLimitsEntry
-	nil,                        // 35: hopcopy.v1.Topology.StoreIdentitiesEntry
-	nil,                        // 36: hopcopy.v1.Report.StoreIdentitiesEntry
-	(*v1.JobSpec)(nil),         // 37: hopcopy.v1.JobSpec
-	(*v1.Route)(nil),           // 38: hopcopy.v1.Route
-	(*v1.Link)(nil),            // 39: hopcopy.v1.Link
-	(*VerifyTask)(nil),         // 40: hopcopy.v1.VerifyTask
-	(*PrivateMasks)(nil),       // 41: hopcopy.v1.PrivateMasks
-	(*ListCheckpoint)(nil),     // 42: hopcopy.v1.ListCheckpoint
-	(*KeyRange)(nil),           // 43: hopcopy.v1.KeyRange
-	(*Volume)(nil),             // 44: hopcopy.v1.Volume
-	(*ReuseTerms)(nil),         // 45: hopcopy.v1.ReuseTerms
-	(*v1.ObjectFailure)(nil),   // 46: hopcopy.v1.ObjectFailure
-	(*v1.Omissions)(nil),       // 47: hopcopy.v1.Omissions
-	(*v1.ObjectCounts)(nil),    // 48: hopcopy.v1.ObjectCounts
-	(*ScanTask)(nil),           // 49: hopcopy.v1.ScanTask
-	(*v1.LinkProbe)(nil),       // 50: hopcopy.v1.LinkProbe
-	(*v1.ContentSample)(nil),   // 51: hopcopy.v1.ContentSample
-	(*v1.LinkMeasurement)(nil), // 52: hopcopy.v1.LinkMeasurement
-	(*v1.SelectionReport)(nil), // 53: hopcopy.v1.SelectionReport
-	(*ScanProgress)(nil),       // 54: hopcopy.v1.ScanProgress
-	(*VerifyResult)(nil),       // 55: hopcopy.v1.VerifyResult
-	(*emptypb.Empty)(nil),      // 56: google.protobuf.Empty
+	(*StoreProbeTask)(nil),     // 14: hopcopy.v1.StoreProbeTask
+	(*Pass)(nil),               // 15: hopcopy.v1.Pass
+	(*FencingToken)(nil),       // 16: hopcopy.v1.FencingToken
+	(*ListTask)(nil),           // 17: hopcopy.v1.ListTask
+	(*SplitTerms)(nil),         // 18: hopcopy.v1.SplitTerms
+	(*ShardSummary)(nil),       // 19: hopcopy.v1.ShardSummary
+	(*ShardSplit)(nil),         // 20: hopcopy.v1.ShardSplit
+	(*SplitPoint)(nil),         // 21: hopcopy.v1.SplitPoint
+	(*ListBatch)(nil),          // 22: hopcopy.v1.ListBatch
+	(*Segment)(nil),            // 23: hopcopy.v1.Segment
+	(*LostRange)(nil),          // 24: hopcopy.v1.LostRange
+	(*Demand)(nil),             // 25: hopcopy.v1.Demand
+	(*SegmentTask)(nil),        // 26: hopcopy.v1.SegmentTask
+	(*FinishTask)(nil),         // 27: hopcopy.v1.FinishTask
+	(*ProbeTask)(nil),          // 28: hopcopy.v1.ProbeTask
+	(*TaskResult)(nil),         // 29: hopcopy.v1.TaskResult
+	(*Report)(nil),             // 30: hopcopy.v1.Report
+	(*WaitTimes)(nil),          // 31: hopcopy.v1.WaitTimes
+	(*StoreSample)(nil),        // 32: hopcopy.v1.StoreSample
+	(*SampledObject)(nil),      // 33: hopcopy.v1.SampledObject
+	(*LinkReport)(nil),         // 34: hopcopy.v1.LinkReport
+	nil,                        // 35: hopcopy.v1.Directive.SplitLimitsEntry
+	nil,                        // 36: hopcopy.v1.Topology.StoreIdentitiesEntry
+	nil,                        // 37: hopcopy.v1.Report.StoreIdentitiesEntry
+	(*v1.JobSpec)(nil),         // 38: hopcopy.v1.JobSpec
+	(*v1.Route)(nil),           // 39: hopcopy.v1.Route
+	(*v1.Link)(nil),            // 40: hopcopy.v1.Link
+	(*VerifyTask)(nil),         // 41: hopcopy.v1.VerifyTask
+	(*PrivateMasks)(nil),       // 42: hopcopy.v1.PrivateMasks
+	(*ListCheckpoint)(nil),     // 43: hopcopy.v1.ListCheckpoint
+	(*KeyRange)(nil),           // 44: hopcopy.v1.KeyRange
+	(*Volume)(nil),             // 45: hopcopy.v1.Volume
+	(*ReuseTerms)(nil),         // 46: hopcopy.v1.ReuseTerms
+	(*v1.ObjectFailure)(nil),   // 47: hopcopy.v1.ObjectFailure
+	(*v1.Omissions)(nil),       // 48: hopcopy.v1.Omissions
+	(*v1.ObjectCounts)(nil),    // 49: hopcopy.v1.ObjectCounts
+	(*ScanTask)(nil),           // 50: hopcopy.v1.ScanTask
+	(*v1.LinkProbe)(nil),       // 51: hopcopy.v1.LinkProbe
+	(*v1.ContentSample)(nil),   // 52: hopcopy.v1.ContentSample
+	(*v1.LinkMeasurement)(nil), // 53: hopcopy.v1.LinkMeasurement
+	(*v1.SelectionReport)(nil), // 54: hopcopy.v1.SelectionReport
+	(*ScanProgress)(nil),       // 55: hopcopy.v1.ScanProgress
+	(*VerifyResult)(nil),       // 56: hopcopy.v1.VerifyResult
+	(*emptypb.Empty)(nil),      // 57: google.protobuf.Empty
 }
 var file_wire_control_proto_depIdxs = []int32{
 	3,  // 0: hopcopy.v1.Launch.coordinators:type_name -> hopcopy.v1.Peer
@@ -4406,84 +4473,85 @@ var file_wire_control_proto_depIdxs = []int32{
 	9,  // 4: hopcopy.v1.Directive.topology:type_name -> hopcopy.v1.Topology
 	10, // 5: hopcopy.v1.Directive.topology_delta:type_name -> hopcopy.v1.TopologyDelta
 	13, // 6: hopcopy.v1.Directive.tasks:type_name -> hopcopy.v1.Task
-	34, // 7: hopcopy.v1.Directive.split_limits:type_name -> hopcopy.v1.Directive.SplitLimitsEntry
+	35, // 7: hopcopy.v1.Directive.split_limits:type_name -> hopcopy.v1.Directive.SplitLimitsEntry
 	3,  // 8: hopcopy.v1.Directive.coordinators:type_name -> hopcopy.v1.Peer
-	37, // 9: hopcopy.v1.Assignment.spec:type_name -> hopcopy.v1.JobSpec
+	38, // 9: hopcopy.v1.Assignment.spec:type_name -> hopcopy.v1.JobSpec
 	8,  // 10: hopcopy.v1.Assignment.enclosing_jobs:type_name -> hopcopy.v1.EnclosingJob
 	7,  // 11: hopcopy.v1.Assignment.root_histories:type_name -> hopcopy.v1.RootHistory
 	3,  // 12: hopcopy.v1.Topology.peers:type_name -> hopcopy.v1.Peer
-	38, // 13: hopcopy.v1.Topology.routes:type_name -> hopcopy.v1.Route
-	39, // 14: hopcopy.v1.Topology.resend_links:type_name -> hopcopy.v1.Link
+	39, // 13: hopcopy.v1.Topology.routes:type_name -> hopcopy.v1.Route
+	40, // 14: hopcopy.v1.Topology.resend_links:type_name -> hopcopy.v1.Link
 	11, // 15: hopcopy.v1.Topology.links:type_name -> hopcopy.v1.OutgoingLink
 	12, // 16: hopcopy.v1.Topology.message_paths:type_name -> hopcopy.v1.RegionPath
-	35, // 17: hopcopy.v1.Topology.store_identities:type_name -> hopcopy.v1.Topology.StoreIdentitiesEntry
+	36, // 17: hopcopy.v1.Topology.store_identities:type_name -> hopcopy.v1.Topology.StoreIdentitiesEntry
 	9,  // 18: hopcopy.v1.TopologyDelta.values:type_name -> hopcopy.v1.Topology
-	14, // 19: hopcopy.v1.Task.pass:type_name -> hopcopy.v1.Pass
-	16, // 20: hopcopy.v1.Task.list:type_name -> hopcopy.v1.ListTask
-	25, // 21: hopcopy.v1.Task.segment:type_name -> hopcopy.v1.SegmentTask
-	26, // 22: hopcopy.v1.Task.finish:type_name -> hopcopy.v1.FinishTask
-	27, // 23: hopcopy.v1.Task.probe:type_name -> hopcopy.v1.ProbeTask
-	40, // 24: hopcopy.v1.Task.verify:type_name -> hopcopy.v1.VerifyTask
-	41, // 25: hopcopy.v1.Pass.private_masks:type_name -> hopcopy.v1.PrivateMasks
-	14, // 26: hopcopy.v1.FencingToken.pass:type_name -> hopcopy.v1.Pass
-	42, // 27: hopcopy.v1.ListTask.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	43, // 28: hopcopy.v1.ListTask.keys:type_name -> hopcopy.v1.KeyRange
-	17, // 29: hopcopy.v1.ListTask.split_terms:type_name -> hopcopy.v1.SplitTerms
-	44, // 30: hopcopy.v1.ListTask.other_work:type_name -> hopcopy.v1.Volume
-	45, // 31: hopcopy.v1.ListTask.reuse_terms:type_name -> hopcopy.v1.ReuseTerms
-	44, // 32: hopcopy.v1.ListTask.hash_limit:type_name -> hopcopy.v1.Volume
-	43, // 33: hopcopy.v1.ShardSummary.keys:type_name -> hopcopy.v1.KeyRange
-	42, // 34: hopcopy.v1.ShardSummary.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	20, // 35: hopcopy.v1.ShardSplit.points:type_name -> hopcopy.v1.SplitPoint
-	19, // 36: hopcopy.v1.ListBatch.split:type_name -> hopcopy.v1.ShardSplit
-	22, // 37: hopcopy.v1.ListBatch.segments:type_name -> hopcopy.v1.Segment
-	42, // 38: hopcopy.v1.ListBatch.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	46, // 39: hopcopy.v1.ListBatch.failures:type_name -> hopcopy.v1.ObjectFailure
-	44, // 40: hopcopy.v1.Segment.listed:type_name -> hopcopy.v1.Volume
-	44, // 41: hopcopy.v1.Segment.failed:type_name -> hopcopy.v1.Volume
-	44, // 42: hopcopy.v1.Segment.unchanged:type_name -> hopcopy.v1.Volume
-	24, // 43: hopcopy.v1.Segment.demands:type_name -> hopcopy.v1.Demand
-	23, // 44: hopcopy.v1.Segment.lost_range:type_name -> hopcopy.v1.LostRange
-	47, // 45: hopcopy.v1.Segment.omissions:type_name -> hopcopy.v1.Omissions
-	48, // 46: hopcopy.v1.Segment.counts:type_name -> hopcopy.v1.ObjectCounts
-	44, // 47: hopcopy.v1.Demand.payload:type_name -> hopcopy.v1.Volume
-	44, // 48: hopcopy.v1.Demand.reused:type_name -> hopcopy.v1.Volume
-	44, // 49: hopcopy.v1.Demand.hashed:type_name -> hopcopy.v1.Volume
-	24, // 50: hopcopy.v1.Demand.parts:type_name -> hopcopy.v1.Demand
-	23, // 51: hopcopy.v1.SegmentTask.lost_range:type_name -> hopcopy.v1.LostRange
-	44, // 52: hopcopy.v1.FinishTask.total:type_name -> hopcopy.v1.Volume
-	49, // 53: hopcopy.v1.FinishTask.scan:type_name -> hopcopy.v1.ScanTask
-	50, // 54: hopcopy.v1.ProbeTask.limits:type_name -> hopcopy.v1.LinkProbe
-	1,  // 55: hopcopy.v1.TaskResult.outcome:type_name -> hopcopy.v1.TaskOutcome
-	44, // 56: hopcopy.v1.TaskResult.verified:type_name -> hopcopy.v1.Volume
-	48, // 57: hopcopy.v1.TaskResult.counts:type_name -> hopcopy.v1.ObjectCounts
-	46, // 58: hopcopy.v1.TaskResult.failures:type_name -> hopcopy.v1.ObjectFailure
-	51, // 59: hopcopy.v1.TaskResult.content_sample:type_name -> hopcopy.v1.ContentSample
-	22, // 60: hopcopy.v1.TaskResult.lost_ranges:type_name -> hopcopy.v1.Segment
-	52, // 61: hopcopy.v1.TaskResult.measurement:type_name -> hopcopy.v1.LinkMeasurement
-	53, // 62: hopcopy.v1.TaskResult.selection_report:type_name -> hopcopy.v1.SelectionReport
-	24, // 63: hopcopy.v1.TaskResult.fallback_demands:type_name -> hopcopy.v1.Demand
-	44, // 64: hopcopy.v1.TaskResult.unchanged:type_name -> hopcopy.v1.Volume
-	54, // 65: hopcopy.v1.TaskResult.scan:type_name -> hopcopy.v1.ScanProgress
-	55, // 66: hopcopy.v1.TaskResult.verify:type_name -> hopcopy.v1.VerifyResult
-	5,  // 67: hopcopy.v1.Report.grant:type_name -> hopcopy.v1.Grant
-	33, // 68: hopcopy.v1.Report.links:type_name -> hopcopy.v1.LinkReport
-	28, // 69: hopcopy.v1.Report.results:type_name -> hopcopy.v1.TaskResult
-	21, // 70: hopcopy.v1.Report.list_batches:type_name -> hopcopy.v1.ListBatch
-	36, // 71: hopcopy.v1.Report.store_identities:type_name -> hopcopy.v1.Report.StoreIdentitiesEntry
-	31, // 72: hopcopy.v1.Report.samples:type_name -> hopcopy.v1.StoreSample
-	30, // 73: hopcopy.v1.Report.wait_times:type_name -> hopcopy.v1.WaitTimes
-	24, // 74: hopcopy.v1.StoreSample.source_demand:type_name -> hopcopy.v1.Demand
-	32, // 75: hopcopy.v1.StoreSample.objects:type_name -> hopcopy.v1.SampledObject
-	29, // 76: hopcopy.v1.ControlService.Attach:input_type -> hopcopy.v1.Report
-	56, // 77: hopcopy.v1.ControlService.AwaitLeadership:input_type -> google.protobuf.Empty
-	4,  // 78: hopcopy.v1.ControlService.Attach:output_type -> hopcopy.v1.Directive
-	56, // 79: hopcopy.v1.ControlService.AwaitLeadership:output_type -> google.protobuf.Empty
-	78, // [78:80] is the sub-list for method output_type
-	76, // [76:78] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	15, // 19: hopcopy.v1.Task.pass:type_name -> hopcopy.v1.Pass
+	17, // 20: hopcopy.v1.Task.list:type_name -> hopcopy.v1.ListTask
+	26, // 21: hopcopy.v1.Task.segment:type_name -> hopcopy.v1.SegmentTask
+	27, // 22: hopcopy.v1.Task.finish:type_name -> hopcopy.v1.FinishTask
+	28, // 23: hopcopy.v1.Task.probe:type_name -> hopcopy.v1.ProbeTask
+	41, // 24: hopcopy.v1.Task.verify:type_name -> hopcopy.v1.VerifyTask
+	14, // 25: hopcopy.v1.Task.store_probe:type_name -> hopcopy.v1.StoreProbeTask
+	42, // 26: hopcopy.v1.Pass.private_masks:type_name -> hopcopy.v1.PrivateMasks
+	15, // 27: hopcopy.v1.FencingToken.pass:type_name -> hopcopy.v1.Pass
+	43, // 28: hopcopy.v1.ListTask.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	44, // 29: hopcopy.v1.ListTask.keys:type_name -> hopcopy.v1.KeyRange
+	18, // 30: hopcopy.v1.ListTask.split_terms:type_name -> hopcopy.v1.SplitTerms
+	45, // 31: hopcopy.v1.ListTask.other_work:type_name -> hopcopy.v1.Volume
+	46, // 32: hopcopy.v1.ListTask.reuse_terms:type_name -> hopcopy.v1.ReuseTerms
+	45, // 33: hopcopy.v1.ListTask.hash_limit:type_name -> hopcopy.v1.Volume
+	44, // 34: hopcopy.v1.ShardSummary.keys:type_name -> hopcopy.v1.KeyRange
+	43, // 35: hopcopy.v1.ShardSummary.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	21, // 36: hopcopy.v1.ShardSplit.points:type_name -> hopcopy.v1.SplitPoint
+	20, // 37: hopcopy.v1.ListBatch.split:type_name -> hopcopy.v1.ShardSplit
+	23, // 38: hopcopy.v1.ListBatch.segments:type_name -> hopcopy.v1.Segment
+	43, // 39: hopcopy.v1.ListBatch.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	47, // 40: hopcopy.v1.ListBatch.failures:type_name -> hopcopy.v1.ObjectFailure
+	45, // 41: hopcopy.v1.Segment.listed:type_name -> hopcopy.v1.Volume
+	45, // 42: hopcopy.v1.Segment.failed:type_name -> hopcopy.v1.Volume
+	45, // 43: hopcopy.v1.Segment.unchanged:type_name -> hopcopy.v1.Volume
+	25, // 44: hopcopy.v1.Segment.demands:type_name -> hopcopy.v1.Demand
+	24, // 45: hopcopy.v1.Segment.lost_range:type_name -> hopcopy.v1.LostRange
+	48, // 46: hopcopy.v1.Segment.omissions:type_name -> hopcopy.v1.Omissions
+	49, // 47: hopcopy.v1.Segment.counts:type_name -> hopcopy.v1.ObjectCounts
+	45, // 48: hopcopy.v1.Demand.payload:type_name -> hopcopy.v1.Volume
+	45, // 49: hopcopy.v1.Demand.reused:type_name -> hopcopy.v1.Volume
+	45, // 50: hopcopy.v1.Demand.hashed:type_name -> hopcopy.v1.Volume
+	25, // 51: hopcopy.v1.Demand.parts:type_name -> hopcopy.v1.Demand
+	24, // 52: hopcopy.v1.SegmentTask.lost_range:type_name -> hopcopy.v1.LostRange
+	45, // 53: hopcopy.v1.FinishTask.total:type_name -> hopcopy.v1.Volume
+	50, // 54: hopcopy.v1.FinishTask.scan:type_name -> hopcopy.v1.ScanTask
+	51, // 55: hopcopy.v1.ProbeTask.limits:type_name -> hopcopy.v1.LinkProbe
+	1,  // 56: hopcopy.v1.TaskResult.outcome:type_name -> hopcopy.v1.TaskOutcome
+	45, // 57: hopcopy.v1.TaskResult.verified:type_name -> hopcopy.v1.Volume
+	49, // 58: hopcopy.v1.TaskResult.counts:type_name -> hopcopy.v1.ObjectCounts
+	47, // 59: hopcopy.v1.TaskResult.failures:type_name -> hopcopy.v1.ObjectFailure
+	52, // 60: hopcopy.v1.TaskResult.content_sample:type_name -> hopcopy.v1.ContentSample
+	23, // 61: hopcopy.v1.TaskResult.lost_ranges:type_name -> hopcopy.v1.Segment
+	53, // 62: hopcopy.v1.TaskResult.measurement:type_name -> hopcopy.v1.LinkMeasurement
+	54, // 63: hopcopy.v1.TaskResult.selection_report:type_name -> hopcopy.v1.SelectionReport
+	25, // 64: hopcopy.v1.TaskResult.fallback_demands:type_name -> hopcopy.v1.Demand
+	45, // 65: hopcopy.v1.TaskResult.unchanged:type_name -> hopcopy.v1.Volume
+	55, // 66: hopcopy.v1.TaskResult.scan:type_name -> hopcopy.v1.ScanProgress
+	56, // 67: hopcopy.v1.TaskResult.verify:type_name -> hopcopy.v1.VerifyResult
+	5,  // 68: hopcopy.v1.Report.grant:type_name -> hopcopy.v1.Grant
+	34, // 69: hopcopy.v1.Report.links:type_name -> hopcopy.v1.LinkReport
+	29, // 70: hopcopy.v1.Report.results:type_name -> hopcopy.v1.TaskResult
+	22, // 71: hopcopy.v1.Report.list_batches:type_name -> hopcopy.v1.ListBatch
+	37, // 72: hopcopy.v1.Report.store_identities:type_name -> hopcopy.v1.Report.StoreIdentitiesEntry
+	32, // 73: hopcopy.v1.Report.samples:type_name -> hopcopy.v1.StoreSample
+	31, // 74: hopcopy.v1.Report.wait_times:type_name -> hopcopy.v1.WaitTimes
+	25, // 75: hopcopy.v1.StoreSample.source_demand:type_name -> hopcopy.v1.Demand
+	33, // 76: hopcopy.v1.StoreSample.objects:type_name -> hopcopy.v1.SampledObject
+	30, // 77: hopcopy.v1.ControlService.Attach:input_type -> hopcopy.v1.Report
+	57, // 78: hopcopy.v1.ControlService.AwaitLeadership:input_type -> google.protobuf.Empty
+	4,  // 79: hopcopy.v1.ControlService.Attach:output_type -> hopcopy.v1.Directive
+	57, // 80: hopcopy.v1.ControlService.AwaitLeadership:output_type -> google.protobuf.Empty
+	79, // [79:81] is the sub-list for method output_type
+	77, // [77:79] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_wire_control_proto_init() }
@@ -4501,16 +4569,17 @@ func file_wire_control_proto_init() {
 		(*Task_Finish)(nil),
 		(*Task_Probe)(nil),
 		(*Task_Verify)(nil),
+		(*Task_StoreProbe)(nil),
 	}
-	file_wire_control_proto_msgTypes[20].OneofWrappers = []any{}
-	file_wire_control_proto_msgTypes[23].OneofWrappers = []any{}
+	file_wire_control_proto_msgTypes[21].OneofWrappers = []any{}
+	file_wire_control_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_control_proto_rawDesc), len(file_wire_control_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -209,6 +209,63 @@ func (GatewayStatus) EnumDescriptor() ([]byte, []int) {
 	return file_wire_state_proto_rawDescGZIP(), []int{2}
 }
 
+// Mark is a job's high-water mark, written to the work store. It suffices to rebuild the job.
+// A wait passes through these stages in order. A probe or a retry that fails returns to WAIT_STAGE_RELEASED.
+type WaitStage int32
+
+const (
+	// The job keeps its VMs.
+	WaitStage_WAIT_STAGE_UNSPECIFIED WaitStage = 0
+	WaitStage_WAIT_STAGE_RELEASED    WaitStage = 1
+	// One VM tests the region or the store of the cause.
+	WaitStage_WAIT_STAGE_PROBING WaitStage = 2
+	// One VM in each region attempts the job's work.
+	WaitStage_WAIT_STAGE_RETRYING WaitStage = 3
+)
+
+// Enum value maps for WaitStage.
+var (
+	WaitStage_name = map[int32]string{
+		0: "WAIT_STAGE_UNSPECIFIED",
+		1: "WAIT_STAGE_RELEASED",
+		2: "WAIT_STAGE_PROBING",
+		3: "WAIT_STAGE_RETRYING",
+	}
+	WaitStage_value = map[string]int32{
+		"WAIT_STAGE_UNSPECIFIED": 0,
+		"WAIT_STAGE_RELEASED":    1,
+		"WAIT_STAGE_PROBING":     2,
+		"WAIT_STAGE_RETRYING":    3,
+	}
+)
+
+func (x WaitStage) Enum() *WaitStage {
+	p := new(WaitStage)
+	*p = x
+	return p
+}
+
+func (x WaitStage) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (WaitStage) Descriptor() protoreflect.EnumDescriptor {
+	return file_wire_state_proto_enumTypes[3].Descriptor()
+}
+
+func (WaitStage) Type() protoreflect.EnumType {
+	return &file_wire_state_proto_enumTypes[3]
+}
+
+func (x WaitStage) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use WaitStage.Descriptor instead.
+func (WaitStage) EnumDescriptor() ([]byte, []int) {
+	return file_wire_state_proto_rawDescGZIP(), []int{3}
+}
+
 // Record is the envelope of every replicated value and of every mark in the work store.
 type Record struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -694,7 +751,11 @@ type JobRecord struct {
 	// The active state that clients see until a durable mark records the state of a stopped job. Otherwise unspecified.
 	StateBeforeStop v1.JobState `protobuf:"varint,152,opt,name=state_before_stop,json=stateBeforeStop,proto3,enum=hopcopy.v1.JobState" json:"state_before_stop,omitempty"`
 	// No gateway claims a destination before the job's first task. Unset for a job that an earlier release created.
-	DefersClaims  bool `protobuf:"varint,153,opt,name=defers_claims,json=defersClaims,proto3" json:"defers_claims,omitempty"`
+	DefersClaims bool `protobuf:"varint,153,opt,name=defers_claims,json=defersClaims,proto3" json:"defers_claims,omitempty"`
+	// Absent unless the job has had a reason to wait since its last progress in this phase.
+	Wait *WaitRecord `protobuf:"bytes,740,opt,name=wait,proto3" json:"wait,omitempty"`
+	// The locations whose stores have answered a task. Bit 0 is the source, and bit i+1 destination i.
+	AnsweredMask  uint64 `protobuf:"varint,741,opt,name=answered_mask,json=answeredMask,proto3" json:"answered_mask,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1014,6 +1075,20 @@ func (x *JobRecord) GetDefersClaims() bool {
 		return x.DefersClaims
 	}
 	return false
+}
+
+func (x *JobRecord) GetWait() *WaitRecord {
+	if x != nil {
+		return x.Wait
+	}
+	return nil
+}
+
+func (x *JobRecord) GetAnsweredMask() uint64 {
+	if x != nil {
+		return x.AnsweredMask
+	}
+	return 0
 }
 
 // The destinations that the others do not wait for. No destination is in both of the first two masks.
@@ -2523,7 +2598,152 @@ func (x *SegmentRecord) GetRetainedBytes() []int64 {
 	return nil
 }
 
-// Mark is a job's high-water mark, written to the work store. It suffices to rebuild the job.
+type WaitRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last reason. The fields are those of outage.Reason.
+	Cause               v1.WaitCause `protobuf:"varint,1,opt,name=cause,proto3,enum=hopcopy.v1.WaitCause" json:"cause,omitempty"`
+	Text                string       `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
+	Region              string       `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
+	LocationIndex       uint32       `protobuf:"varint,4,opt,name=location_index,json=locationIndex,proto3" json:"location_index,omitempty"`
+	IsCapTooLow         bool         `protobuf:"varint,5,opt,name=is_cap_too_low,json=isCapTooLow,proto3" json:"is_cap_too_low,omitempty"`
+	Stage               WaitStage    `protobuf:"varint,6,opt,name=stage,proto3,enum=hopcopy.v1.WaitStage" json:"stage,omitempty"`
+	StartUnixNanos      int64        `protobuf:"varint,7,opt,name=start_unix_nanos,json=startUnixNanos,proto3" json:"start_unix_nanos,omitempty"`
+	StageStartUnixNanos int64        `protobuf:"varint,8,opt,name=stage_start_unix_nanos,json=stageStartUnixNanos,proto3" json:"stage_start_unix_nanos,omitempty"`
+	// Zero if the coordinator sees the end of the cause without a VM.
+	NextProbeUnixNanos int64 `protobuf:"varint,9,opt,name=next_probe_unix_nanos,json=nextProbeUnixNanos,proto3" json:"next_probe_unix_nanos,omitempty"`
+	// The time since the start that does not count toward --retry-for.
+	ExemptNanos int64 `protobuf:"varint,10,opt,name=exempt_nanos,json=exemptNanos,proto3" json:"exempt_nanos,omitempty"`
+	// The webhook has been told of the wait.
+	IsAnnounced bool `protobuf:"varint,11,opt,name=is_announced,json=isAnnounced,proto3" json:"is_announced,omitempty"`
+	// The store or the region of the cause has answered this job or an earlier one.
+	HasAnswered bool `protobuf:"varint,12,opt,name=has_answered,json=hasAnswered,proto3" json:"has_answered,omitempty"`
+	// The wait is no outage: it has no timeout, and ends at next_probe_unix_nanos without a probe.
+	IsScheduled   bool `protobuf:"varint,13,opt,name=is_scheduled,json=isScheduled,proto3" json:"is_scheduled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitRecord) Reset() {
+	*x = WaitRecord{}
+	mi := &file_wire_state_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitRecord) ProtoMessage() {}
+
+func (x *WaitRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_state_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitRecord.ProtoReflect.Descriptor instead.
+func (*WaitRecord) Descriptor() ([]byte, []int) {
+	return file_wire_state_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *WaitRecord) GetCause() v1.WaitCause {
+	if x != nil {
+		return x.Cause
+	}
+	return v1.WaitCause(0)
+}
+
+func (x *WaitRecord) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *WaitRecord) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *WaitRecord) GetLocationIndex() uint32 {
+	if x != nil {
+		return x.LocationIndex
+	}
+	return 0
+}
+
+func (x *WaitRecord) GetIsCapTooLow() bool {
+	if x != nil {
+		return x.IsCapTooLow
+	}
+	return false
+}
+
+func (x *WaitRecord) GetStage() WaitStage {
+	if x != nil {
+		return x.Stage
+	}
+	return WaitStage_WAIT_STAGE_UNSPECIFIED
+}
+
+func (x *WaitRecord) GetStartUnixNanos() int64 {
+	if x != nil {
+		return x.StartUnixNanos
+	}
+	return 0
+}
+
+func (x *WaitRecord) GetStageStartUnixNanos() int64 {
+	if x != nil {
+		return x.StageStartUnixNanos
+	}
+	return 0
+}
+
+func (x *WaitRecord) GetNextProbeUnixNanos() int64 {
+	if x != nil {
+		return x.NextProbeUnixNanos
+	}
+	return 0
+}
+
+func (x *WaitRecord) GetExemptNanos() int64 {
+	if x != nil {
+		return x.ExemptNanos
+	}
+	return 0
+}
+
+func (x *WaitRecord) GetIsAnnounced() bool {
+	if x != nil {
+		return x.IsAnnounced
+	}
+	return false
+}
+
+func (x *WaitRecord) GetHasAnswered() bool {
+	if x != nil {
+		return x.HasAnswered
+	}
+	return false
+}
+
+func (x *WaitRecord) GetIsScheduled() bool {
+	if x != nil {
+		return x.IsScheduled
+	}
+	return false
+}
+
 type Mark struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
@@ -2559,14 +2779,16 @@ type Mark struct {
 	// As in ProgressRecord.
 	WorkStoreLossUnixNanos int64 `protobuf:"varint,83,opt,name=work_store_loss_unix_nanos,json=workStoreLossUnixNanos,proto3" json:"work_store_loss_unix_nanos,omitempty"`
 	// As in PassProgress, unless the job has ended. A rented cluster has no other state when it resumes a job.
-	Verification  *VerifyScan `protobuf:"bytes,400,opt,name=verification,proto3" json:"verification,omitempty"`
+	Verification *VerifyScan `protobuf:"bytes,400,opt,name=verification,proto3" json:"verification,omitempty"`
+	// As in JobRecord.
+	AnsweredMask  uint64 `protobuf:"varint,741,opt,name=answered_mask,json=answeredMask,proto3" json:"answered_mask,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_wire_state_proto_msgTypes[19]
+	mi := &file_wire_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2800,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[19]
+	mi := &file_wire_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +2813,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{19}
+	return file_wire_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Mark) GetSequence() uint64 {
@@ -2755,12 +2977,19 @@ func (x *Mark) GetVerification() *VerifyScan {
 	return nil
 }
 
+func (x *Mark) GetAnsweredMask() uint64 {
+	if x != nil {
+		return x.AnsweredMask
+	}
+	return 0
+}
+
 var File_wire_state_proto protoreflect.FileDescriptor
 
 const file_wire_state_proto_rawDesc = "" +
 	"\n" +
 	"\x10wire/state.proto\x12\n" +
-	"hopcopy.v1\x1a\x15wire/checkpoint.proto\x1a\x12wire/control.proto\x1a\x0fwire/scan.proto\x1a\x10wire/shard.proto\x1a\x14hopcopy/v1/job.proto\x1a\x18hopcopy/v1/monitor.proto\"\xd5\x03\n" +
+	"hopcopy.v1\x1a\x15wire/checkpoint.proto\x1a\x12wire/control.proto\x1a\x0fwire/scan.proto\x1a\x10wire/shard.proto\x1a\x14hopcopy/v1/job.proto\x1a\x18hopcopy/v1/monitor.proto\x1a\x15hopcopy/v1/wait.proto\"\xd5\x03\n" +
 	"\x06Record\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12)\n" +
 	"\x03job\x18\x02 \x01(\v2\x15.hopcopy.v1.JobRecordH\x00R\x03job\x128\n" +
@@ -2797,7 +3026,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x0fFinishedDetails\x12\x1a\n" +
 	"\bstatuses\x18\x01 \x01(\fR\bstatuses\"?\n" +
 	"\fFinishedJobs\x12/\n" +
-	"\arecords\x18\x01 \x03(\v2\x15.hopcopy.v1.JobRecordR\arecords\"\x8a\x10\n" +
+	"\arecords\x18\x01 \x03(\v2\x15.hopcopy.v1.JobRecordR\arecords\"\xdd\x10\n" +
 	"\tJobRecord\x12!\n" +
 	"\x03job\x18\x01 \x01(\v2\x0f.hopcopy.v1.JobR\x03job\x12*\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x14.hopcopy.v1.JobPhaseR\x05phase\x12.\n" +
@@ -2847,7 +3076,9 @@ const file_wire_state_proto_rawDesc = "" +
 	"\rcommand_count\x18\x96\x01 \x01(\x04R\fcommandCount\x12-\n" +
 	"\x12unlowered_max_cost\x18\x97\x01 \x01(\x03R\x10unloweredMaxCost\x12A\n" +
 	"\x11state_before_stop\x18\x98\x01 \x01(\x0e2\x14.hopcopy.v1.JobStateR\x0fstateBeforeStop\x12$\n" +
-	"\rdefers_claims\x18\x99\x01 \x01(\bR\fdefersClaims\x1aD\n" +
+	"\rdefers_claims\x18\x99\x01 \x01(\bR\fdefersClaims\x12+\n" +
+	"\x04wait\x18\xe4\x05 \x01(\v2\x16.hopcopy.v1.WaitRecordR\x04wait\x12$\n" +
+	"\ranswered_mask\x18\xe5\x05 \x01(\x04R\fansweredMask\x1aD\n" +
 	"\x16RequestSpecHashesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1aB\n" +
@@ -3018,7 +3249,23 @@ const file_wire_state_proto_rawDesc = "" +
 	"\tdone_mask\x18x \x01(\rR\bdoneMask\x12%\n" +
 	"\x0efailed_objects\x18y \x01(\x03R\rfailedObjects\x12(\n" +
 	"\x0funaffected_mask\x18\x86\x01 \x01(\rR\x0eunaffectedMask\x12&\n" +
-	"\x0eretained_bytes\x18\x8c\x01 \x03(\x03R\rretainedBytes\"\xf7\b\n" +
+	"\x0eretained_bytes\x18\x8c\x01 \x03(\x03R\rretainedBytes\"\xfc\x03\n" +
+	"\n" +
+	"WaitRecord\x12+\n" +
+	"\x05cause\x18\x01 \x01(\x0e2\x15.hopcopy.v1.WaitCauseR\x05cause\x12\x12\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\x12\x16\n" +
+	"\x06region\x18\x03 \x01(\tR\x06region\x12%\n" +
+	"\x0elocation_index\x18\x04 \x01(\rR\rlocationIndex\x12#\n" +
+	"\x0eis_cap_too_low\x18\x05 \x01(\bR\visCapTooLow\x12+\n" +
+	"\x05stage\x18\x06 \x01(\x0e2\x15.hopcopy.v1.WaitStageR\x05stage\x12(\n" +
+	"\x10start_unix_nanos\x18\a \x01(\x03R\x0estartUnixNanos\x123\n" +
+	"\x16stage_start_unix_nanos\x18\b \x01(\x03R\x13stageStartUnixNanos\x121\n" +
+	"\x15next_probe_unix_nanos\x18\t \x01(\x03R\x12nextProbeUnixNanos\x12!\n" +
+	"\fexempt_nanos\x18\n" +
+	" \x01(\x03R\vexemptNanos\x12!\n" +
+	"\fis_announced\x18\v \x01(\bR\visAnnounced\x12!\n" +
+	"\fhas_answered\x18\f \x01(\bR\vhasAnswered\x12!\n" +
+	"\fis_scheduled\x18\r \x01(\bR\visScheduled\"\x9d\t\n" +
 	"\x04Mark\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\x12!\n" +
@@ -3047,7 +3294,8 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x14destination_gateways\x18P \x03(\v2\x10.hopcopy.v1.PeerR\x13destinationGateways\x122\n" +
 	"\x12source_fingerprint\x18Q \x01(\x06H\x00R\x11sourceFingerprint\x88\x01\x01\x12:\n" +
 	"\x1awork_store_loss_unix_nanos\x18S \x01(\x03R\x16workStoreLossUnixNanos\x12;\n" +
-	"\fverification\x18\x90\x03 \x01(\v2\x16.hopcopy.v1.VerifyScanR\fverification\x1aD\n" +
+	"\fverification\x18\x90\x03 \x01(\v2\x16.hopcopy.v1.VerifyScanR\fverification\x12$\n" +
+	"\ranswered_mask\x18\xe5\x05 \x01(\x04R\fansweredMask\x1aD\n" +
 	"\x16RequestSpecHashesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01B\x15\n" +
@@ -3072,7 +3320,12 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x15GATEWAY_STATUS_ACTIVE\x10\x01\x12\x1b\n" +
 	"\x17GATEWAY_STATUS_DRAINING\x10\x02\x12\x1b\n" +
 	"\x17GATEWAY_STATUS_STOPPING\x10\x03\x12\x1c\n" +
-	"\x18GATEWAY_STATUS_RELEASING\x10\x04B*Z(github.com/hopcopy/hopcopy/internal/wireb\x06proto3"
+	"\x18GATEWAY_STATUS_RELEASING\x10\x04*q\n" +
+	"\tWaitStage\x12\x1a\n" +
+	"\x16WAIT_STAGE_UNSPECIFIED\x10\x00\x12\x17\n" +
+	"\x13WAIT_STAGE_RELEASED\x10\x01\x12\x16\n" +
+	"\x12WAIT_STAGE_PROBING\x10\x02\x12\x17\n" +
+	"\x13WAIT_STAGE_RETRYING\x10\x03B*Z(github.com/hopcopy/hopcopy/internal/wireb\x06proto3"
 
 var (
 	file_wire_state_proto_rawDescOnce sync.Once
@@ -3086,138 +3339,144 @@ func file_wire_state_proto_rawDescGZIP() []byte {
 	return file_wire_state_proto_rawDescData
 }
 
-var file_wire_state_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_wire_state_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_wire_state_proto_goTypes = []any{
 	(JobPhase)(0),             // 0: hopcopy.v1.JobPhase
 	(StopCause)(0),            // 1: hopcopy.v1.StopCause
 	(GatewayStatus)(0),        // 2: hopcopy.v1.GatewayStatus
-	(*Record)(nil),            // 3: hopcopy.v1.Record
-	(*FinishedBatch)(nil),     // 4: hopcopy.v1.FinishedBatch
-	(*FinishedDetails)(nil),   // 5: hopcopy.v1.FinishedDetails
-	(*FinishedJobs)(nil),      // 6: hopcopy.v1.FinishedJobs
-	(*JobRecord)(nil),         // 7: hopcopy.v1.JobRecord
-	(*Separation)(nil),        // 8: hopcopy.v1.Separation
-	(*ControlRecord)(nil),     // 9: hopcopy.v1.ControlRecord
-	(*LinkRate)(nil),          // 10: hopcopy.v1.LinkRate
-	(*LinkEstimate)(nil),      // 11: hopcopy.v1.LinkEstimate
-	(*ProgressRecord)(nil),    // 12: hopcopy.v1.ProgressRecord
-	(*TierUsage)(nil),         // 13: hopcopy.v1.TierUsage
-	(*PassProgress)(nil),      // 14: hopcopy.v1.PassProgress
-	(*DestinationTotals)(nil), // 15: hopcopy.v1.DestinationTotals
-	(*FinishScan)(nil),        // 16: hopcopy.v1.FinishScan
-	(*GatewayRecord)(nil),     // 17: hopcopy.v1.GatewayRecord
-	(*RingPosition)(nil),      // 18: hopcopy.v1.RingPosition
-	(*Account)(nil),           // 19: hopcopy.v1.Account
-	(*VMBilling)(nil),         // 20: hopcopy.v1.VMBilling
-	(*SegmentRecord)(nil),     // 21: hopcopy.v1.SegmentRecord
-	(*Mark)(nil),              // 22: hopcopy.v1.Mark
-	nil,                       // 23: hopcopy.v1.FinishedBatch.MonthlyCommitmentsEntry
-	nil,                       // 24: hopcopy.v1.FinishedBatch.MonthlySpendEntry
-	nil,                       // 25: hopcopy.v1.JobRecord.RequestSpecHashesEntry
-	nil,                       // 26: hopcopy.v1.JobRecord.StoreIdentitiesEntry
-	nil,                       // 27: hopcopy.v1.ControlRecord.TargetVmsEntry
-	nil,                       // 28: hopcopy.v1.TierUsage.PoolBytesEntry
-	nil,                       // 29: hopcopy.v1.TierUsage.LinkDiscountsEntry
-	nil,                       // 30: hopcopy.v1.TierUsage.PriorPoolBytesEntry
-	nil,                       // 31: hopcopy.v1.DestinationTotals.InterruptedCountsEntry
-	nil,                       // 32: hopcopy.v1.Mark.RequestSpecHashesEntry
-	(*v1.Job)(nil),            // 33: hopcopy.v1.Job
-	(v1.JobState)(0),          // 34: hopcopy.v1.JobState
-	(*Pass)(nil),              // 35: hopcopy.v1.Pass
-	(*Peer)(nil),              // 36: hopcopy.v1.Peer
-	(*v1.HistorySample)(nil),  // 37: hopcopy.v1.HistorySample
-	(*v1.Link)(nil),           // 38: hopcopy.v1.Link
-	(*ListCheckpoint)(nil),    // 39: hopcopy.v1.ListCheckpoint
-	(*ShardSet)(nil),          // 40: hopcopy.v1.ShardSet
-	(*Volume)(nil),            // 41: hopcopy.v1.Volume
-	(*v1.ObjectFailure)(nil),  // 42: hopcopy.v1.ObjectFailure
-	(*VerifyScan)(nil),        // 43: hopcopy.v1.VerifyScan
-	(*v1.Omissions)(nil),      // 44: hopcopy.v1.Omissions
-	(*v1.ObjectCounts)(nil),   // 45: hopcopy.v1.ObjectCounts
-	(*v1.WrittenObjects)(nil), // 46: hopcopy.v1.WrittenObjects
-	(*FinishTask)(nil),        // 47: hopcopy.v1.FinishTask
-	(*Scan)(nil),              // 48: hopcopy.v1.Scan
-	(*Task)(nil),              // 49: hopcopy.v1.Task
-	(*Report)(nil),            // 50: hopcopy.v1.Report
-	(*Grant)(nil),             // 51: hopcopy.v1.Grant
-	(*Segment)(nil),           // 52: hopcopy.v1.Segment
+	(WaitStage)(0),            // 3: hopcopy.v1.WaitStage
+	(*Record)(nil),            // 4: hopcopy.v1.Record
+	(*FinishedBatch)(nil),     // 5: hopcopy.v1.FinishedBatch
+	(*FinishedDetails)(nil),   // 6: hopcopy.v1.FinishedDetails
+	(*FinishedJobs)(nil),      // 7: hopcopy.v1.FinishedJobs
+	(*JobRecord)(nil),         // 8: hopcopy.v1.JobRecord
+	(*Separation)(nil),        // 9: hopcopy.v1.Separation
+	(*ControlRecord)(nil),     // 10: hopcopy.v1.ControlRecord
+	(*LinkRate)(nil),          // 11: hopcopy.v1.LinkRate
+	(*LinkEstimate)(nil),      // 12: hopcopy.v1.LinkEstimate
+	(*ProgressRecord)(nil),    // 13: hopcopy.v1.ProgressRecord
+	(*TierUsage)(nil),         // 14: hopcopy.v1.TierUsage
+	(*PassProgress)(nil),      // 15: hopcopy.v1.PassProgress
+	(*DestinationTotals)(nil), // 16: hopcopy.v1.DestinationTotals
+	(*FinishScan)(nil),        // 17: hopcopy.v1.FinishScan
+	(*GatewayRecord)(nil),     // 18: hopcopy.v1.GatewayRecord
+	(*RingPosition)(nil),      // 19: hopcopy.v1.RingPosition
+	(*Account)(nil),           // 20: hopcopy.v1.Account
+	(*VMBilling)(nil),         // 21: hopcopy.v1.VMBilling
+	(*SegmentRecord)(nil),     // 22: hopcopy.v1.SegmentRecord
+	(*WaitRecord)(nil),        // 23: hopcopy.v1.WaitRecord
+	(*Mark)(nil),              // 24: hopcopy.v1.Mark
+	nil,                       // 25: hopcopy.v1.FinishedBatch.MonthlyCommitmentsEntry
+	nil,                       // 26: hopcopy.v1.FinishedBatch.MonthlySpendEntry
+	nil,                       // 27: hopcopy.v1.JobRecord.RequestSpecHashesEntry
+	nil,                       // 28: hopcopy.v1.JobRecord.StoreIdentitiesEntry
+	nil,                       // 29: hopcopy.v1.ControlRecord.TargetVmsEntry
+	nil,                       // 30: hopcopy.v1.TierUsage.PoolBytesEntry
+	nil,                       // 31: hopcopy.v1.TierUsage.LinkDiscountsEntry
+	nil,                       // 32: hopcopy.v1.TierUsage.PriorPoolBytesEntry
+	nil,                       // 33: hopcopy.v1.DestinationTotals.InterruptedCountsEntry
+	nil,                       // 34: hopcopy.v1.Mark.RequestSpecHashesEntry
+	(*v1.Job)(nil),            // 35: hopcopy.v1.Job
+	(v1.JobState)(0),          // 36: hopcopy.v1.JobState
+	(*Pass)(nil),              // 37: hopcopy.v1.Pass
+	(*Peer)(nil),              // 38: hopcopy.v1.Peer
+	(*v1.HistorySample)(nil),  // 39: hopcopy.v1.HistorySample
+	(*v1.Link)(nil),           // 40: hopcopy.v1.Link
+	(*ListCheckpoint)(nil),    // 41: hopcopy.v1.ListCheckpoint
+	(*ShardSet)(nil),          // 42: hopcopy.v1.ShardSet
+	(*Volume)(nil),            // 43: hopcopy.v1.Volume
+	(*v1.ObjectFailure)(nil),  // 44: hopcopy.v1.ObjectFailure
+	(*VerifyScan)(nil),        // 45: hopcopy.v1.VerifyScan
+	(*v1.Omissions)(nil),      // 46: hopcopy.v1.Omissions
+	(*v1.ObjectCounts)(nil),   // 47: hopcopy.v1.ObjectCounts
+	(*v1.WrittenObjects)(nil), // 48: hopcopy.v1.WrittenObjects
+	(*FinishTask)(nil),        // 49: hopcopy.v1.FinishTask
+	(*Scan)(nil),              // 50: hopcopy.v1.Scan
+	(*Task)(nil),              // 51: hopcopy.v1.Task
+	(*Report)(nil),            // 52: hopcopy.v1.Report
+	(*Grant)(nil),             // 53: hopcopy.v1.Grant
+	(*Segment)(nil),           // 54: hopcopy.v1.Segment
+	(v1.WaitCause)(0),         // 55: hopcopy.v1.WaitCause
 }
 var file_wire_state_proto_depIdxs = []int32{
-	7,  // 0: hopcopy.v1.Record.job:type_name -> hopcopy.v1.JobRecord
-	12, // 1: hopcopy.v1.Record.progress:type_name -> hopcopy.v1.ProgressRecord
-	17, // 2: hopcopy.v1.Record.gateway:type_name -> hopcopy.v1.GatewayRecord
-	21, // 3: hopcopy.v1.Record.segment:type_name -> hopcopy.v1.SegmentRecord
-	22, // 4: hopcopy.v1.Record.mark:type_name -> hopcopy.v1.Mark
-	9,  // 5: hopcopy.v1.Record.control:type_name -> hopcopy.v1.ControlRecord
-	4,  // 6: hopcopy.v1.Record.batch:type_name -> hopcopy.v1.FinishedBatch
-	5,  // 7: hopcopy.v1.Record.details:type_name -> hopcopy.v1.FinishedDetails
-	23, // 8: hopcopy.v1.FinishedBatch.monthly_commitments:type_name -> hopcopy.v1.FinishedBatch.MonthlyCommitmentsEntry
-	24, // 9: hopcopy.v1.FinishedBatch.monthly_spend:type_name -> hopcopy.v1.FinishedBatch.MonthlySpendEntry
-	13, // 10: hopcopy.v1.FinishedBatch.tier_usages:type_name -> hopcopy.v1.TierUsage
-	7,  // 11: hopcopy.v1.FinishedJobs.records:type_name -> hopcopy.v1.JobRecord
-	33, // 12: hopcopy.v1.JobRecord.job:type_name -> hopcopy.v1.Job
+	8,  // 0: hopcopy.v1.Record.job:type_name -> hopcopy.v1.JobRecord
+	13, // 1: hopcopy.v1.Record.progress:type_name -> hopcopy.v1.ProgressRecord
+	18, // 2: hopcopy.v1.Record.gateway:type_name -> hopcopy.v1.GatewayRecord
+	22, // 3: hopcopy.v1.Record.segment:type_name -> hopcopy.v1.SegmentRecord
+	24, // 4: hopcopy.v1.Record.mark:type_name -> hopcopy.v1.Mark
+	10, // 5: hopcopy.v1.Record.control:type_name -> hopcopy.v1.ControlRecord
+	5,  // 6: hopcopy.v1.Record.batch:type_name -> hopcopy.v1.FinishedBatch
+	6,  // 7: hopcopy.v1.Record.details:type_name -> hopcopy.v1.FinishedDetails
+	25, // 8: hopcopy.v1.FinishedBatch.monthly_commitments:type_name -> hopcopy.v1.FinishedBatch.MonthlyCommitmentsEntry
+	26, // 9: hopcopy.v1.FinishedBatch.monthly_spend:type_name -> hopcopy.v1.FinishedBatch.MonthlySpendEntry
+	14, // 10: hopcopy.v1.FinishedBatch.tier_usages:type_name -> hopcopy.v1.TierUsage
+	8,  // 11: hopcopy.v1.FinishedJobs.records:type_name -> hopcopy.v1.JobRecord
+	35, // 12: hopcopy.v1.JobRecord.job:type_name -> hopcopy.v1.Job
 	0,  // 13: hopcopy.v1.JobRecord.phase:type_name -> hopcopy.v1.JobPhase
-	34, // 14: hopcopy.v1.JobRecord.outcome:type_name -> hopcopy.v1.JobState
+	36, // 14: hopcopy.v1.JobRecord.outcome:type_name -> hopcopy.v1.JobState
 	1,  // 15: hopcopy.v1.JobRecord.stop_cause:type_name -> hopcopy.v1.StopCause
-	25, // 16: hopcopy.v1.JobRecord.request_spec_hashes:type_name -> hopcopy.v1.JobRecord.RequestSpecHashesEntry
-	35, // 17: hopcopy.v1.JobRecord.pass:type_name -> hopcopy.v1.Pass
-	36, // 18: hopcopy.v1.JobRecord.fenced_gateways:type_name -> hopcopy.v1.Peer
-	26, // 19: hopcopy.v1.JobRecord.store_identities:type_name -> hopcopy.v1.JobRecord.StoreIdentitiesEntry
-	37, // 20: hopcopy.v1.JobRecord.history:type_name -> hopcopy.v1.HistorySample
-	8,  // 21: hopcopy.v1.JobRecord.separation:type_name -> hopcopy.v1.Separation
-	34, // 22: hopcopy.v1.JobRecord.state_before_stop:type_name -> hopcopy.v1.JobState
-	11, // 23: hopcopy.v1.ControlRecord.links:type_name -> hopcopy.v1.LinkEstimate
-	27, // 24: hopcopy.v1.ControlRecord.target_vms:type_name -> hopcopy.v1.ControlRecord.TargetVmsEntry
-	10, // 25: hopcopy.v1.ControlRecord.link_rates:type_name -> hopcopy.v1.LinkRate
-	38, // 26: hopcopy.v1.LinkRate.link:type_name -> hopcopy.v1.Link
-	38, // 27: hopcopy.v1.LinkEstimate.link:type_name -> hopcopy.v1.Link
-	14, // 28: hopcopy.v1.ProgressRecord.pass:type_name -> hopcopy.v1.PassProgress
-	13, // 29: hopcopy.v1.ProgressRecord.tier_usage:type_name -> hopcopy.v1.TierUsage
-	14, // 30: hopcopy.v1.ProgressRecord.previous_pass:type_name -> hopcopy.v1.PassProgress
-	28, // 31: hopcopy.v1.TierUsage.pool_bytes:type_name -> hopcopy.v1.TierUsage.PoolBytesEntry
-	29, // 32: hopcopy.v1.TierUsage.link_discounts:type_name -> hopcopy.v1.TierUsage.LinkDiscountsEntry
-	30, // 33: hopcopy.v1.TierUsage.prior_pool_bytes:type_name -> hopcopy.v1.TierUsage.PriorPoolBytesEntry
-	39, // 34: hopcopy.v1.PassProgress.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	40, // 35: hopcopy.v1.PassProgress.listing_shards:type_name -> hopcopy.v1.ShardSet
-	41, // 36: hopcopy.v1.PassProgress.listed:type_name -> hopcopy.v1.Volume
-	15, // 37: hopcopy.v1.PassProgress.destinations:type_name -> hopcopy.v1.DestinationTotals
-	42, // 38: hopcopy.v1.PassProgress.failures:type_name -> hopcopy.v1.ObjectFailure
-	43, // 39: hopcopy.v1.PassProgress.verification:type_name -> hopcopy.v1.VerifyScan
-	41, // 40: hopcopy.v1.DestinationTotals.needed:type_name -> hopcopy.v1.Volume
-	41, // 41: hopcopy.v1.DestinationTotals.unchanged:type_name -> hopcopy.v1.Volume
-	41, // 42: hopcopy.v1.DestinationTotals.verified:type_name -> hopcopy.v1.Volume
-	44, // 43: hopcopy.v1.DestinationTotals.omissions:type_name -> hopcopy.v1.Omissions
-	41, // 44: hopcopy.v1.DestinationTotals.reused:type_name -> hopcopy.v1.Volume
-	45, // 45: hopcopy.v1.DestinationTotals.listed_counts:type_name -> hopcopy.v1.ObjectCounts
-	45, // 46: hopcopy.v1.DestinationTotals.counts:type_name -> hopcopy.v1.ObjectCounts
-	31, // 47: hopcopy.v1.DestinationTotals.interrupted_counts:type_name -> hopcopy.v1.DestinationTotals.InterruptedCountsEntry
-	46, // 48: hopcopy.v1.DestinationTotals.written:type_name -> hopcopy.v1.WrittenObjects
-	46, // 49: hopcopy.v1.DestinationTotals.earlier_written:type_name -> hopcopy.v1.WrittenObjects
-	16, // 50: hopcopy.v1.DestinationTotals.finish:type_name -> hopcopy.v1.FinishScan
-	47, // 51: hopcopy.v1.FinishScan.task:type_name -> hopcopy.v1.FinishTask
-	48, // 52: hopcopy.v1.FinishScan.scan:type_name -> hopcopy.v1.Scan
-	36, // 53: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
-	2,  // 54: hopcopy.v1.GatewayRecord.status:type_name -> hopcopy.v1.GatewayStatus
-	19, // 55: hopcopy.v1.GatewayRecord.account:type_name -> hopcopy.v1.Account
-	49, // 56: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
-	50, // 57: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
-	18, // 58: hopcopy.v1.GatewayRecord.ring_position:type_name -> hopcopy.v1.RingPosition
-	51, // 59: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
-	20, // 60: hopcopy.v1.Account.vm_billing:type_name -> hopcopy.v1.VMBilling
-	52, // 61: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
-	33, // 62: hopcopy.v1.Mark.job:type_name -> hopcopy.v1.Job
-	34, // 63: hopcopy.v1.Mark.outcome:type_name -> hopcopy.v1.JobState
-	1,  // 64: hopcopy.v1.Mark.stop_cause:type_name -> hopcopy.v1.StopCause
-	32, // 65: hopcopy.v1.Mark.request_spec_hashes:type_name -> hopcopy.v1.Mark.RequestSpecHashesEntry
-	36, // 66: hopcopy.v1.Mark.destination_gateways:type_name -> hopcopy.v1.Peer
-	43, // 67: hopcopy.v1.Mark.verification:type_name -> hopcopy.v1.VerifyScan
-	45, // 68: hopcopy.v1.DestinationTotals.InterruptedCountsEntry.value:type_name -> hopcopy.v1.ObjectCounts
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	27, // 16: hopcopy.v1.JobRecord.request_spec_hashes:type_name -> hopcopy.v1.JobRecord.RequestSpecHashesEntry
+	37, // 17: hopcopy.v1.JobRecord.pass:type_name -> hopcopy.v1.Pass
+	38, // 18: hopcopy.v1.JobRecord.fenced_gateways:type_name -> hopcopy.v1.Peer
+	28, // 19: hopcopy.v1.JobRecord.store_identities:type_name -> hopcopy.v1.JobRecord.StoreIdentitiesEntry
+	39, // 20: hopcopy.v1.JobRecord.history:type_name -> hopcopy.v1.HistorySample
+	9,  // 21: hopcopy.v1.JobRecord.separation:type_name -> hopcopy.v1.Separation
+	36, // 22: hopcopy.v1.JobRecord.state_before_stop:type_name -> hopcopy.v1.JobState
+	23, // 23: hopcopy.v1.JobRecord.wait:type_name -> hopcopy.v1.WaitRecord
+	12, // 24: hopcopy.v1.ControlRecord.links:type_name -> hopcopy.v1.LinkEstimate
+	29, // 25: hopcopy.v1.ControlRecord.target_vms:type_name -> hopcopy.v1.ControlRecord.TargetVmsEntry
+	11, // 26: hopcopy.v1.ControlRecord.link_rates:type_name -> hopcopy.v1.LinkRate
+	40, // 27: hopcopy.v1.LinkRate.link:type_name -> hopcopy.v1.Link
+	40, // 28: hopcopy.v1.LinkEstimate.link:type_name -> hopcopy.v1.Link
+	15, // 29: hopcopy.v1.ProgressRecord.pass:type_name -> hopcopy.v1.PassProgress
+	14, // 30: hopcopy.v1.ProgressRecord.tier_usage:type_name -> hopcopy.v1.TierUsage
+	15, // 31: hopcopy.v1.ProgressRecord.previous_pass:type_name -> hopcopy.v1.PassProgress
+	30, // 32: hopcopy.v1.TierUsage.pool_bytes:type_name -> hopcopy.v1.TierUsage.PoolBytesEntry
+	31, // 33: hopcopy.v1.TierUsage.link_discounts:type_name -> hopcopy.v1.TierUsage.LinkDiscountsEntry
+	32, // 34: hopcopy.v1.TierUsage.prior_pool_bytes:type_name -> hopcopy.v1.TierUsage.PriorPoolBytesEntry
+	41, // 35: hopcopy.v1.PassProgress.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	42, // 36: hopcopy.v1.PassProgress.listing_shards:type_name -> hopcopy.v1.ShardSet
+	43, // 37: hopcopy.v1.PassProgress.listed:type_name -> hopcopy.v1.Volume
+	16, // 38: hopcopy.v1.PassProgress.destinations:type_name -> hopcopy.v1.DestinationTotals
+	44, // 39: hopcopy.v1.PassProgress.failures:type_name -> hopcopy.v1.ObjectFailure
+	45, // 40: hopcopy.v1.PassProgress.verification:type_name -> hopcopy.v1.VerifyScan
+	43, // 41: hopcopy.v1.DestinationTotals.needed:type_name -> hopcopy.v1.Volume
+	43, // 42: hopcopy.v1.DestinationTotals.unchanged:type_name -> hopcopy.v1.Volume
+	43, // 43: hopcopy.v1.DestinationTotals.verified:type_name -> hopcopy.v1.Volume
+	46, // 44: hopcopy.v1.DestinationTotals.omissions:type_name -> hopcopy.v1.Omissions
+	43, // 45: hopcopy.v1.DestinationTotals.reused:type_name -> hopcopy.v1.Volume
+	47, // 46: hopcopy.v1.DestinationTotals.listed_counts:type_name -> hopcopy.v1.ObjectCounts
+	47, // 47: hopcopy.v1.DestinationTotals.counts:type_name -> hopcopy.v1.ObjectCounts
+	33, // 48: hopcopy.v1.DestinationTotals.interrupted_counts:type_name -> hopcopy.v1.DestinationTotals.InterruptedCountsEntry
+	48, // 49: hopcopy.v1.DestinationTotals.written:type_name -> hopcopy.v1.WrittenObjects
+	48, // 50: hopcopy.v1.DestinationTotals.earlier_written:type_name -> hopcopy.v1.WrittenObjects
+	17, // 51: hopcopy.v1.DestinationTotals.finish:type_name -> hopcopy.v1.FinishScan
+	49, // 52: hopcopy.v1.FinishScan.task:type_name -> hopcopy.v1.FinishTask
+	50, // 53: hopcopy.v1.FinishScan.scan:type_name -> hopcopy.v1.Scan
+	38, // 54: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
+	2,  // 55: hopcopy.v1.GatewayRecord.status:type_name -> hopcopy.v1.GatewayStatus
+	20, // 56: hopcopy.v1.GatewayRecord.account:type_name -> hopcopy.v1.Account
+	51, // 57: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
+	52, // 58: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
+	19, // 59: hopcopy.v1.GatewayRecord.ring_position:type_name -> hopcopy.v1.RingPosition
+	53, // 60: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
+	21, // 61: hopcopy.v1.Account.vm_billing:type_name -> hopcopy.v1.VMBilling
+	54, // 62: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
+	55, // 63: hopcopy.v1.WaitRecord.cause:type_name -> hopcopy.v1.WaitCause
+	3,  // 64: hopcopy.v1.WaitRecord.stage:type_name -> hopcopy.v1.WaitStage
+	35, // 65: hopcopy.v1.Mark.job:type_name -> hopcopy.v1.Job
+	36, // 66: hopcopy.v1.Mark.outcome:type_name -> hopcopy.v1.JobState
+	1,  // 67: hopcopy.v1.Mark.stop_cause:type_name -> hopcopy.v1.StopCause
+	34, // 68: hopcopy.v1.Mark.request_spec_hashes:type_name -> hopcopy.v1.Mark.RequestSpecHashesEntry
+	38, // 69: hopcopy.v1.Mark.destination_gateways:type_name -> hopcopy.v1.Peer
+	45, // 70: hopcopy.v1.Mark.verification:type_name -> hopcopy.v1.VerifyScan
+	47, // 71: hopcopy.v1.DestinationTotals.InterruptedCountsEntry.value:type_name -> hopcopy.v1.ObjectCounts
+	72, // [72:72] is the sub-list for method output_type
+	72, // [72:72] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_wire_state_proto_init() }
@@ -3239,14 +3498,14 @@ func file_wire_state_proto_init() {
 		(*Record_Batch)(nil),
 		(*Record_Details)(nil),
 	}
-	file_wire_state_proto_msgTypes[19].OneofWrappers = []any{}
+	file_wire_state_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_state_proto_rawDesc), len(file_wire_state_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   30,
+			NumEnums:      4,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

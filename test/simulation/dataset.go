@@ -72,6 +72,8 @@ type Dataset struct {
 	// FailingOutcome ends the segment tasks that serve the destination of FailingMask.
 	FailingMask    uint32
 	FailingOutcome wire.TaskOutcome
+	// OutageMask holds the stores that fail every request. Bit 0 is the source, and bit i+1 destination i.
+	OutageMask uint64
 	// FinishOutageMask holds the destinations whose finish tasks end in a store outage.
 	FinishOutageMask uint32
 	// ListingStepCost is the price of the store requests of one step of a listing, and FinishCost of a finish task.

@@ -1,10 +1,6 @@
 package simulation
 
-import (
-	"time"
-
-	"github.com/hopcopy/hopcopy/internal/plan/profile"
-)
+import "time"
 
 // outageStartShare is the part of the job that is sent before a destination is cut off.
 const outageStartShare = 0.2
@@ -25,12 +21,5 @@ func (o *destinationOutage) applyStep(s *Simulator, data *Dataset, sentShare flo
 		o.start = s.Now
 	}
 	o.hasEnded = data.CompletedMask != 0 || s.Now.Sub(o.start) >= o.maxDuration
-	for _, other := range s.Profile.Regions {
-		for _, key := range []profile.LinkKey{{Src: other.Name, Dst: o.region}, {Src: o.region, Dst: other.Name}} {
-			s.Network.LinkFactors[key] = 0
-			if o.hasEnded || key.Src == key.Dst {
-				delete(s.Network.LinkFactors, key)
-			}
-		}
-	}
+	s.setRegionCut(o.region, !o.hasEnded)
 }

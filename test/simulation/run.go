@@ -28,6 +28,8 @@ type RunOptions struct {
 	HasExactListings bool
 	// Outage cuts off the last destination once a fifth of the job is sent. It ends early if another is complete.
 	Outage time.Duration
+	// LongOutage is applied in addition.
+	LongOutage Outage
 	// SlowStoreRate, if positive, limits the store of the last destination.
 	SlowStoreRate units.Gbps
 	Placement     Placement
@@ -50,6 +52,8 @@ type Result struct {
 	// FirstMarker is the job when its first destination was complete, or nil.
 	FirstMarker      *hopcopyv1.Job
 	ProjectionErrors ProjectionErrors
+	// OutageCost is the Cost of RunOptions.LongOutage.
+	OutageCost units.Money
 	// Invoice includes the VMs that stopped after the job.
 	Invoice             Invoice
 	SentBytes           units.Bytes
@@ -99,6 +103,9 @@ func RunScenario(events *scenario.Scenario, base *profile.Profile, options RunOp
 		location.Url = "s3://bucket" + location.Url
 	}
 	s.Datasets[spec.Source.Url] = data
+	if options.LongOutage.Target != "" && options.LongOutage.Phase == AtSubmit {
+		spec.RetryForSeconds = new(2 * options.LongOutage.Duration.Seconds()) // No earlier job has used the stores.
+	}
 	if len(events.Stores) > 0 && events.Stores[0].ListedKeysPerSecond > 0 {
 		listingSeconds := float64(data.countKeys()) / events.Stores[0].ListedKeysPerSecond
 		data.SegmentsPerStep = float64(data.CountSegments()) * conditions.Step.Seconds() / listingSeconds
@@ -124,9 +131,11 @@ func RunScenario(events *scenario.Scenario, base *profile.Profile, options RunOp
 	if options.FailoverInterval > 0 {
 		scheduleFailovers(s, options.FailoverInterval)
 	}
-	for violation == nil && s.Jobs[id].State.IsActive() && s.Now.Sub(start).Seconds() < events.Horizon {
+	horizon := events.Horizon + options.LongOutage.Duration.Seconds()
+	for violation == nil && s.Jobs[id].State.IsActive() && s.Now.Sub(start).Seconds() < horizon {
 		replay.ApplyUntil(cloud, s.Now.Sub(start))
 		outage.applyStep(s, data, float64(data.SentBytes)/float64(size))
+		options.LongOutage.ApplyStep(s, s.Jobs[id])
 		s.Step()
 		if firstMarker == nil && data.CompletedMask != 0 {
 			firstMarker = s.Jobs[id]
@@ -139,7 +148,7 @@ func RunScenario(events *scenario.Scenario, base *profile.Profile, options RunOp
 		Job: s.Jobs[id], Elapsed: s.Now.Sub(start), Times: times.summarize(), SentBytes: units.Bytes(data.SentBytes),
 		VMCount: len(s.Provider.gatewaysByID), DeathCount: cloud.deathCount,
 		PlanCount: s.PlanCount, WriteCount: s.WriteCount, Load: s.Load, FirstMarker: firstMarker,
-		ProjectionErrors: projections.computeErrors(s.Jobs[id]),
+		ProjectionErrors: projections.computeErrors(s.Jobs[id]), OutageCost: options.LongOutage.Cost,
 	}
 	s.RunUntil(func() bool { return violation != nil || result.Job.State.IsActive() || len(s.Provider.Running) == 0 })
 	result.Invoice = s.Provider.ComputeInvoice(id)

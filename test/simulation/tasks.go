@@ -31,6 +31,8 @@ type Task struct {
 	*wire.Task
 	// readyTime is zero until the task starts, and then follows the inspection, if any.
 	readyTime time.Time
+	// firstFailure is when an outage of a store began to fail the task's requests, or zero.
+	firstFailure time.Time
 
 	// listing is nil unless the task is a list task.
 	listing *listedShard
@@ -185,7 +187,7 @@ func (g *Gateway) findNextChunks(task *Task) ([]*tree, int64) {
 	if size > 0 && task.isPaced() {
 		size = min(size, task.computePacedBytes(&g.s.Conditions))
 	}
-	if size == 0 || !task.isReady(g.s.Now) {
+	if size == 0 || !task.isReady(g.s.Now) || g.findFailingStores(task) != 0 {
 		return nil, 0
 	}
 	return g.view.listTrees(mask), size
@@ -281,7 +283,14 @@ func (g *Gateway) isFenced(task *Task) (isFenced bool) {
 
 // advanceTask returns the task's result, or nil while it runs.
 func (g *Gateway) advanceTask(task *Task) *wire.TaskResult {
+	failingMask := g.findFailingStores(task)
+	if failingMask != 0 && g.Mode == wire.GatewayMode_GATEWAY_MODE_RUN && !g.isRevoked(task) {
+		return g.retryRequests(task, failingMask)
+	}
+	task.firstFailure = time.Time{}
 	switch {
+	case task.GetStoreProbe() != nil && failingMask == 0:
+		return &wire.TaskResult{}
 	case task.check != nil:
 		return g.advanceCheck(task)
 	case task.GetFinish() != nil:

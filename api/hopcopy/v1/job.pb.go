@@ -1568,6 +1568,8 @@ type Job struct {
 	Warnings []string `protobuf:"bytes,85,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// Absent unless the job is listing or running.
 	Diagnosis *Diagnosis `protobuf:"bytes,130,opt,name=diagnosis,proto3" json:"diagnosis,omitempty"`
+	// Absent unless an active job waits.
+	Wait *Wait `protobuf:"bytes,740,opt,name=wait,proto3" json:"wait,omitempty"`
 	// What the user can do about a job that is paused, failed, refused or canceled.
 	NextStep string `protobuf:"bytes,131,opt,name=next_step,json=nextStep,proto3" json:"next_step,omitempty"`
 	// Why a job is paused, failed, refused or canceled: "request", "cap", "monthly_budget", or "other" or "" for the rest.
@@ -1871,6 +1873,13 @@ func (x *Job) GetWarnings() []string {
 func (x *Job) GetDiagnosis() *Diagnosis {
 	if x != nil {
 		return x.Diagnosis
+	}
+	return nil
+}
+
+func (x *Job) GetWait() *Wait {
+	if x != nil {
+		return x.Wait
 	}
 	return nil
 }
@@ -4081,7 +4090,7 @@ var File_hopcopy_v1_job_proto protoreflect.FileDescriptor
 const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\n" +
 	"\x14hopcopy/v1/job.proto\x12\n" +
-	"hopcopy.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x91\x03\n" +
+	"hopcopy.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15hopcopy/v1/wait.proto\"\x91\x03\n" +
 	"\bLocation\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1a\n" +
@@ -4198,7 +4207,7 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\aseconds\x18\x02 \x01(\x01R\aseconds\"H\n" +
 	"\x0fLinkMeasurement\x12\x1e\n" +
 	"\vgbps_per_vm\x18\x01 \x01(\x01R\tgbpsPerVm\x12\x15\n" +
-	"\x06rtt_ms\x18\x02 \x01(\x01R\x05rttMs\"\x84\x13\n" +
+	"\x06rtt_ms\x18\x02 \x01(\x01R\x05rttMs\"\xab\x13\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
 	"\x04spec\x18\x02 \x01(\v2\x13.hopcopy.v1.JobSpecR\x04spec\x12*\n" +
@@ -4238,7 +4247,8 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x10selection_report\x18< \x01(\v2\x1b.hopcopy.v1.SelectionReportR\x0fselectionReport\x12@\n" +
 	"\x0econtent_sample\x18n \x01(\v2\x19.hopcopy.v1.ContentSampleR\rcontentSample\x12\x1a\n" +
 	"\bwarnings\x18U \x03(\tR\bwarnings\x124\n" +
-	"\tdiagnosis\x18\x82\x01 \x01(\v2\x15.hopcopy.v1.DiagnosisR\tdiagnosis\x12\x1c\n" +
+	"\tdiagnosis\x18\x82\x01 \x01(\v2\x15.hopcopy.v1.DiagnosisR\tdiagnosis\x12%\n" +
+	"\x04wait\x18\xe4\x05 \x01(\v2\x10.hopcopy.v1.WaitR\x04wait\x12\x1c\n" +
 	"\tnext_step\x18\x83\x01 \x01(\tR\bnextStep\x12\x1e\n" +
 	"\n" +
 	"stop_cause\x18\xd8\x04 \x01(\tR\tstopCause\x12i\n" +
@@ -4553,6 +4563,7 @@ var file_hopcopy_v1_job_proto_goTypes = []any{
 	nil,                               // 52: hopcopy.v1.ListJobsRequest.LabelsEntry
 	nil,                               // 53: hopcopy.v1.WatchState.DeliveredMasksEntry
 	(*timestamppb.Timestamp)(nil),     // 54: google.protobuf.Timestamp
+	(*Wait)(nil),                      // 55: hopcopy.v1.Wait
 }
 var file_hopcopy_v1_job_proto_depIdxs = []int32{
 	3,  // 0: hopcopy.v1.Location.options:type_name -> hopcopy.v1.BucketOptions
@@ -4586,57 +4597,58 @@ var file_hopcopy_v1_job_proto_depIdxs = []int32{
 	11, // 28: hopcopy.v1.Job.selection_report:type_name -> hopcopy.v1.SelectionReport
 	20, // 29: hopcopy.v1.Job.content_sample:type_name -> hopcopy.v1.ContentSample
 	19, // 30: hopcopy.v1.Job.diagnosis:type_name -> hopcopy.v1.Diagnosis
-	47, // 31: hopcopy.v1.Job.monthly_spent_nanodollars:type_name -> hopcopy.v1.Job.MonthlySpentNanodollarsEntry
-	48, // 32: hopcopy.v1.Job.monthly_carried_nanodollars:type_name -> hopcopy.v1.Job.MonthlyCarriedNanodollarsEntry
-	21, // 33: hopcopy.v1.ContentSample.classes:type_name -> hopcopy.v1.ContentClass
-	25, // 34: hopcopy.v1.DestinationProgress.omissions:type_name -> hopcopy.v1.Omissions
-	23, // 35: hopcopy.v1.DestinationProgress.written:type_name -> hopcopy.v1.WrittenObjects
-	24, // 36: hopcopy.v1.DestinationProgress.counts:type_name -> hopcopy.v1.ObjectCounts
-	49, // 37: hopcopy.v1.ObjectCounts.kept:type_name -> hopcopy.v1.ObjectCounts.KeptEntry
-	26, // 38: hopcopy.v1.ObjectCounts.kept_excluded_keys:type_name -> hopcopy.v1.ObjectFailure
-	50, // 39: hopcopy.v1.Plan.vms:type_name -> hopcopy.v1.Plan.VmsEntry
-	28, // 40: hopcopy.v1.Plan.routes:type_name -> hopcopy.v1.Route
-	51, // 41: hopcopy.v1.Plan.vm_types:type_name -> hopcopy.v1.Plan.VmTypesEntry
-	29, // 42: hopcopy.v1.Route.links:type_name -> hopcopy.v1.Link
-	31, // 43: hopcopy.v1.Bill.links:type_name -> hopcopy.v1.LinkCharge
-	32, // 44: hopcopy.v1.Bill.vms:type_name -> hopcopy.v1.VMCharge
-	29, // 45: hopcopy.v1.LinkCharge.link:type_name -> hopcopy.v1.Link
-	54, // 46: hopcopy.v1.Event.time:type_name -> google.protobuf.Timestamp
-	6,  // 47: hopcopy.v1.SubmitJobRequest.spec:type_name -> hopcopy.v1.JobSpec
-	1,  // 48: hopcopy.v1.ListJobsRequest.states:type_name -> hopcopy.v1.JobState
-	54, // 49: hopcopy.v1.ListJobsRequest.since:type_name -> google.protobuf.Timestamp
-	52, // 50: hopcopy.v1.ListJobsRequest.labels:type_name -> hopcopy.v1.ListJobsRequest.LabelsEntry
-	18, // 51: hopcopy.v1.ListJobsResponse.jobs:type_name -> hopcopy.v1.Job
-	18, // 52: hopcopy.v1.ListJobsResponse.probes:type_name -> hopcopy.v1.Job
-	6,  // 53: hopcopy.v1.GetWatchStateRequest.spec:type_name -> hopcopy.v1.JobSpec
-	53, // 54: hopcopy.v1.WatchState.delivered_masks:type_name -> hopcopy.v1.WatchState.DeliveredMasksEntry
-	18, // 55: hopcopy.v1.WatchState.unfinished_jobs:type_name -> hopcopy.v1.Job
-	45, // 56: hopcopy.v1.Cluster.nodes:type_name -> hopcopy.v1.Node
-	34, // 57: hopcopy.v1.JobService.SubmitJob:input_type -> hopcopy.v1.SubmitJobRequest
-	14, // 58: hopcopy.v1.JobService.UploadListPiece:input_type -> hopcopy.v1.ListPiece
-	36, // 59: hopcopy.v1.JobService.GetJob:input_type -> hopcopy.v1.GetJobRequest
-	39, // 60: hopcopy.v1.JobService.ListJobs:input_type -> hopcopy.v1.ListJobsRequest
-	35, // 61: hopcopy.v1.JobService.PauseJob:input_type -> hopcopy.v1.JobReference
-	37, // 62: hopcopy.v1.JobService.ResumeJob:input_type -> hopcopy.v1.ResumeJobRequest
-	35, // 63: hopcopy.v1.JobService.CancelJob:input_type -> hopcopy.v1.JobReference
-	38, // 64: hopcopy.v1.JobService.RecordRequiredCost:input_type -> hopcopy.v1.RecordRequiredCostRequest
-	41, // 65: hopcopy.v1.JobService.GetWatchState:input_type -> hopcopy.v1.GetWatchStateRequest
-	43, // 66: hopcopy.v1.JobService.GetCluster:input_type -> hopcopy.v1.GetClusterRequest
-	18, // 67: hopcopy.v1.JobService.SubmitJob:output_type -> hopcopy.v1.Job
-	15, // 68: hopcopy.v1.JobService.UploadListPiece:output_type -> hopcopy.v1.UploadListPieceResponse
-	18, // 69: hopcopy.v1.JobService.GetJob:output_type -> hopcopy.v1.Job
-	40, // 70: hopcopy.v1.JobService.ListJobs:output_type -> hopcopy.v1.ListJobsResponse
-	18, // 71: hopcopy.v1.JobService.PauseJob:output_type -> hopcopy.v1.Job
-	18, // 72: hopcopy.v1.JobService.ResumeJob:output_type -> hopcopy.v1.Job
-	18, // 73: hopcopy.v1.JobService.CancelJob:output_type -> hopcopy.v1.Job
-	18, // 74: hopcopy.v1.JobService.RecordRequiredCost:output_type -> hopcopy.v1.Job
-	42, // 75: hopcopy.v1.JobService.GetWatchState:output_type -> hopcopy.v1.WatchState
-	44, // 76: hopcopy.v1.JobService.GetCluster:output_type -> hopcopy.v1.Cluster
-	67, // [67:77] is the sub-list for method output_type
-	57, // [57:67] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	55, // 31: hopcopy.v1.Job.wait:type_name -> hopcopy.v1.Wait
+	47, // 32: hopcopy.v1.Job.monthly_spent_nanodollars:type_name -> hopcopy.v1.Job.MonthlySpentNanodollarsEntry
+	48, // 33: hopcopy.v1.Job.monthly_carried_nanodollars:type_name -> hopcopy.v1.Job.MonthlyCarriedNanodollarsEntry
+	21, // 34: hopcopy.v1.ContentSample.classes:type_name -> hopcopy.v1.ContentClass
+	25, // 35: hopcopy.v1.DestinationProgress.omissions:type_name -> hopcopy.v1.Omissions
+	23, // 36: hopcopy.v1.DestinationProgress.written:type_name -> hopcopy.v1.WrittenObjects
+	24, // 37: hopcopy.v1.DestinationProgress.counts:type_name -> hopcopy.v1.ObjectCounts
+	49, // 38: hopcopy.v1.ObjectCounts.kept:type_name -> hopcopy.v1.ObjectCounts.KeptEntry
+	26, // 39: hopcopy.v1.ObjectCounts.kept_excluded_keys:type_name -> hopcopy.v1.ObjectFailure
+	50, // 40: hopcopy.v1.Plan.vms:type_name -> hopcopy.v1.Plan.VmsEntry
+	28, // 41: hopcopy.v1.Plan.routes:type_name -> hopcopy.v1.Route
+	51, // 42: hopcopy.v1.Plan.vm_types:type_name -> hopcopy.v1.Plan.VmTypesEntry
+	29, // 43: hopcopy.v1.Route.links:type_name -> hopcopy.v1.Link
+	31, // 44: hopcopy.v1.Bill.links:type_name -> hopcopy.v1.LinkCharge
+	32, // 45: hopcopy.v1.Bill.vms:type_name -> hopcopy.v1.VMCharge
+	29, // 46: hopcopy.v1.LinkCharge.link:type_name -> hopcopy.v1.Link
+	54, // 47: hopcopy.v1.Event.time:type_name -> google.protobuf.Timestamp
+	6,  // 48: hopcopy.v1.SubmitJobRequest.spec:type_name -> hopcopy.v1.JobSpec
+	1,  // 49: hopcopy.v1.ListJobsRequest.states:type_name -> hopcopy.v1.JobState
+	54, // 50: hopcopy.v1.ListJobsRequest.since:type_name -> google.protobuf.Timestamp
+	52, // 51: hopcopy.v1.ListJobsRequest.labels:type_name -> hopcopy.v1.ListJobsRequest.LabelsEntry
+	18, // 52: hopcopy.v1.ListJobsResponse.jobs:type_name -> hopcopy.v1.Job
+	18, // 53: hopcopy.v1.ListJobsResponse.probes:type_name -> hopcopy.v1.Job
+	6,  // 54: hopcopy.v1.GetWatchStateRequest.spec:type_name -> hopcopy.v1.JobSpec
+	53, // 55: hopcopy.v1.WatchState.delivered_masks:type_name -> hopcopy.v1.WatchState.DeliveredMasksEntry
+	18, // 56: hopcopy.v1.WatchState.unfinished_jobs:type_name -> hopcopy.v1.Job
+	45, // 57: hopcopy.v1.Cluster.nodes:type_name -> hopcopy.v1.Node
+	34, // 58: hopcopy.v1.JobService.SubmitJob:input_type -> hopcopy.v1.SubmitJobRequest
+	14, // 59: hopcopy.v1.JobService.UploadListPiece:input_type -> hopcopy.v1.ListPiece
+	36, // 60: hopcopy.v1.JobService.GetJob:input_type -> hopcopy.v1.GetJobRequest
+	39, // 61: hopcopy.v1.JobService.ListJobs:input_type -> hopcopy.v1.ListJobsRequest
+	35, // 62: hopcopy.v1.JobService.PauseJob:input_type -> hopcopy.v1.JobReference
+	37, // 63: hopcopy.v1.JobService.ResumeJob:input_type -> hopcopy.v1.ResumeJobRequest
+	35, // 64: hopcopy.v1.JobService.CancelJob:input_type -> hopcopy.v1.JobReference
+	38, // 65: hopcopy.v1.JobService.RecordRequiredCost:input_type -> hopcopy.v1.RecordRequiredCostRequest
+	41, // 66: hopcopy.v1.JobService.GetWatchState:input_type -> hopcopy.v1.GetWatchStateRequest
+	43, // 67: hopcopy.v1.JobService.GetCluster:input_type -> hopcopy.v1.GetClusterRequest
+	18, // 68: hopcopy.v1.JobService.SubmitJob:output_type -> hopcopy.v1.Job
+	15, // 69: hopcopy.v1.JobService.UploadListPiece:output_type -> hopcopy.v1.UploadListPieceResponse
+	18, // 70: hopcopy.v1.JobService.GetJob:output_type -> hopcopy.v1.Job
+	40, // 71: hopcopy.v1.JobService.ListJobs:output_type -> hopcopy.v1.ListJobsResponse
+	18, // 72: hopcopy.v1.JobService.PauseJob:output_type -> hopcopy.v1.Job
+	18, // 73: hopcopy.v1.JobService.ResumeJob:output_type -> hopcopy.v1.Job
+	18, // 74: hopcopy.v1.JobService.CancelJob:output_type -> hopcopy.v1.Job
+	18, // 75: hopcopy.v1.JobService.RecordRequiredCost:output_type -> hopcopy.v1.Job
+	42, // 76: hopcopy.v1.JobService.GetWatchState:output_type -> hopcopy.v1.WatchState
+	44, // 77: hopcopy.v1.JobService.GetCluster:output_type -> hopcopy.v1.Cluster
+	68, // [68:78] is the sub-list for method output_type
+	58, // [58:68] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_hopcopy_v1_job_proto_init() }
@@ -4644,6 +4656,7 @@ func file_hopcopy_v1_job_proto_init() {
 	if File_hopcopy_v1_job_proto != nil {
 		return
 	}
+	file_hopcopy_v1_wait_proto_init()
 	file_hopcopy_v1_job_proto_msgTypes[4].OneofWrappers = []any{}
 	file_hopcopy_v1_job_proto_msgTypes[17].OneofWrappers = []any{}
 	file_hopcopy_v1_job_proto_msgTypes[20].OneofWrappers = []any{}

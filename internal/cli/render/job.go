@@ -18,6 +18,7 @@ type JobDocument struct {
 	Reason           string                `json:"reason"`
 	DryRun           bool                  `json:"dry_run,omitempty"`
 	NextStep         string                `json:"next_step,omitempty"`
+	Wait             *waitDocument         `json:"waiting,omitempty"`
 	SubmitTime       time.Time             `json:"submit_time"`
 	Source           string                `json:"source"`
 	Labels           map[string]string     `json:"labels,omitempty"`
@@ -92,6 +93,7 @@ func BuildJobDocument(job *hopcopyv1.Job) JobDocument {
 		Reason:          job.GetReason(),
 		DryRun:          job.GetSpec().GetDryRun(),
 		NextStep:        job.GetNextStep(),
+		Wait:            buildWaitDocument(job.GetWait()),
 		SubmitTime:      job.GetSubmitTime().AsTime(),
 		Source:          job.GetSpec().GetSource().GetUrl(),
 		Labels:          job.GetSpec().GetLabels(),
@@ -207,6 +209,7 @@ func PrintJobSummary(output io.Writer, job *hopcopyv1.Job) {
 	fmt.Fprintf(output, "Elapsed\t%v\n", FormatSeconds(job.GetElapsedSeconds()))
 	fmt.Fprintf(output, "Spent\t%s\n", FormatSpend(job))
 	printDiagnosis(output, job)
+	printWait(output, job.GetWait())
 	if job.GetBytesResent() > 0 {
 		fmt.Fprintf(output, "Resent\t%v\n", units.Bytes(job.GetBytesResent()))
 	}

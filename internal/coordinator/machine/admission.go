@@ -213,6 +213,8 @@ func stopUnplannableJob(j *job, err error) {
 		reason := fmt.Sprintf("the cheapest completion does not fit the cap of %v", j.cap.GetAmount())
 		if cuts := j.controller.estimator.ListCuts(); len(cuts) > 0 {
 			reason = fmt.Sprintf("link %v is unreachable, and %s", cuts[0], reason)
+		} else {
+			reason += describeCostlyOutage(j)
 		}
 		j.pause(causeCap, reason)
 		j.record.RequiredBudget = int64(j.cap.GetAmount() - j.ledger.Settled())
@@ -230,11 +232,7 @@ func stopStarvedJob(j *job) {
 		j.AddEvent("replanned", "releasing all gateways to free their prepaid leases")
 		j.end(stateRunning, causeNone, "")
 	default:
-		reason := fmt.Sprintf("the cap of %v is exhausted", j.cap.GetAmount())
-		if computeOutageBudget(j) > 0 {
-			reason += " during an outage: " + j.outages.Reason().Text
-		}
-		j.pause(causeCap, reason)
+		j.pause(causeCap, fmt.Sprintf("the cap of %v is exhausted%s", j.cap.GetAmount(), describeCostlyOutage(j)))
 		j.record.RequiredBudget = int64(j.cap.GetAmount() - j.ledger.Settled())
 	}
 }

@@ -210,6 +210,8 @@ func (j *job) resume(spec *hopcopyv1.JobSpec) error {
 		// A gateway receives the spec only once.
 		j.AddEvent("replanned", "replacing all gateways to change the compression")
 		j.end(stateRunning, causeNone, "")
+	case j.outages.IsDormant():
+		j.outages.RetryNow()
 	}
 	j.markRecordChanged()
 	// An unchanged job that cannot pay for a mark pauses again without spending, so a loss of state undoes nothing.

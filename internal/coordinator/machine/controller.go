@@ -209,15 +209,21 @@ func (c *controller) runLoop() {
 		c.requestPlan()
 		c.updateGoal()
 	}
+	c.reconcileFleet()
+}
+
+// reconcileFleet retires and rents gateways to reach the goal.
+func (c *controller) reconcileFleet() {
+	j := c.job
 	orders := orderVMs(j)
 	switch {
 	case j.cluster.provider.failure == nil:
-		j.outages.SetVMReason(orders.WaitReason)
+		j.outages.SetVMReason(orders.WaitRegion, orders.WaitReason)
 		j.budget.RentVMs(orders, j.cluster.clock.Now(), func(region string, account *ledger.Account) {
 			startGateway(j, region, account)
 		})
 	case len(orders.First) > 0:
-		j.outages.SetVMReason(fleet.DescribeWait(orders.First[0],
+		j.outages.SetVMReason(orders.First[0], fleet.DescribeWait(orders.First[0],
 			"the provider does not answer: "+j.cluster.provider.failure.Error()))
 	}
 }
@@ -242,7 +248,7 @@ func (c *controller) updateGoal() {
 	j := c.job
 	c.goal = fleet.Goal{
 		Targets:          c.chooseTargets(),
-		IsCopying:        j.record.Phase == phaseCopy,
+		IsCopying:        j.record.Phase == phaseCopy && !j.outages.IsDormant(),
 		CountAvailable:   func(region string) int { return countAvailableVMs(j, region) },
 		DescribeShortage: j.cluster.provider.describeShortage,
 		IsRelay:          func(region string) bool { return !j.getSpec().IsEndpointRegion(region) },
@@ -250,7 +256,7 @@ func (c *controller) updateGoal() {
 	}
 	c.hasGoal, c.awaitedRelays = true, listAwaitedRelays(j)
 	c.spendRates = nil
-	if plan := c.getPlan(); plan != nil {
+	if plan := c.getPlan(); plan != nil && !j.outages.IsDormant() {
 		c.goal.InUse = plan.Message.CountVMsByRegion()
 		if target := c.planner.Target(); target != nil && target.WaitCause != "" {
 			// No plan replaces this one during the wait, so it must not keep other jobs' VMs.
@@ -270,6 +276,9 @@ func (c *controller) updateGoal() {
 // chooseTargets returns the number of gateways that the job's phase and plan need in each region.
 func (c *controller) chooseTargets() map[string]int {
 	j := c.job
+	if j.outages.IsDormant() {
+		return chooseProbeTargets(j)
+	}
 	if j.record.Phase == phaseVerify {
 		return chooseVerifyTargets(j)
 	}

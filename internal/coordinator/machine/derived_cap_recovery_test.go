@@ -13,6 +13,7 @@ import (
 
 func TestDerivedCapIsReportedAfterAStateLossWithoutANewMark(t *testing.T) {
 	s := newBucketScenario(t, 0)
+	s.spec.RetryForSeconds = new(60.0)
 	s.spec.MaxCostNanodollars = nil
 	s.spec.DeadlineSeconds = 60
 	s.startJob(2 * time.Second)

@@ -131,6 +131,7 @@ func TestOldOrWipedStateKeepsTheJobAndItsSpend(t *testing.T) {
 
 func TestUnwritableWorkStorePausesBeforeAnySpend(t *testing.T) {
 	s := newScenario(t, 10*units.GB, 2)
+	s.spec.RetryForSeconds = new(60.0)
 	s.IsWorkStoreReadOnly = true
 	s.startJob(0)
 	assert.Contains(t, s.waitForOverdueStop().Reason, "read-only file system")
@@ -142,6 +143,7 @@ func TestUnwritableWorkStorePausesBeforeAnySpend(t *testing.T) {
 // pauseAtCap cuts the cheapest link of a job that can afford no other.
 func pauseAtCap(t *testing.T) *scenario {
 	s := newScenario(t, 50*units.GB, 1.05)
+	s.spec.RetryForSeconds = new(60.0)
 	s.startJob(10 * time.Second)
 	s.Network.LinkFactors[cheapestLink] = 0
 	job := s.requireEnd(paused)
@@ -202,6 +204,7 @@ func TestUnreachableDestinationPauses(t *testing.T) {
 	for name, delay := range map[string]time.Duration{"listing": 0, "copying": 3 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, 100*units.GB, 10)
+			s.spec.RetryForSeconds = new(60.0)
 			s.startJob(delay)
 			for _, region := range s.Profile.Regions {
 				s.Network.LinkFactors[profile.LinkKey{Src: region.Name, Dst: "west"}] = 0
@@ -209,7 +212,7 @@ func TestUnreachableDestinationPauses(t *testing.T) {
 			markerSeconds := s.requireEastMarker()
 			job := s.requireEnd(paused)
 			assert.Contains(t, job.Reason, "unreachable")
-			assert.InDelta(t, 65, job.ElapsedSeconds-markerSeconds, 5, "virtual seconds: the default retry time is one minute")
+			assert.InDelta(t, 65, job.ElapsedSeconds-markerSeconds, 5, "virtual seconds")
 			clear(s.Network.LinkFactors)
 			require.NoError(t, s.Machine.ResumeJob(s.id, nil))
 			s.requireEnd(done)
@@ -290,6 +293,7 @@ func TestFailingDestinationRegionPauses(t *testing.T) {
 	} {
 		t.Run(expected, func(t *testing.T) {
 			s := newScenario(t, 50*units.GB, 10)
+			s.spec.RetryForSeconds = new(60.0)
 			s.Provider.StartErrors["east"] = err
 			assert.Contains(t, s.runJob(paused).Reason, expected)
 		})

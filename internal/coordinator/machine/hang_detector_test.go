@@ -21,7 +21,7 @@ func startHungListing(t *testing.T, retryForSeconds *float64) *scenario {
 
 func TestHungJobPausesAndResumes(t *testing.T) {
 	for expected, retryForSeconds := range map[time.Duration]*float64{
-		15 * time.Minute: nil, 2 * time.Minute: new(120.0), time.Minute: new(1.0),
+		20 * time.Minute: new(1200.0), 2 * time.Minute: new(120.0), time.Minute: new(1.0),
 	} {
 		t.Run(expected.String(), func(t *testing.T) {
 			s := startHungListing(t, retryForSeconds)
@@ -33,6 +33,14 @@ func TestHungJobPausesAndResumes(t *testing.T) {
 			s.runJob(done)
 		})
 	}
+}
+
+func TestHungJobContinuesOnNewGateways(t *testing.T) {
+	s := startHungListing(t, nil)
+	s.RunUntil(func() bool { return s.CountEvents("released") > 0 })
+	assert.Equal(t, "stall", s.Jobs[s.id].Wait.GetCause().Name())
+	s.data.SegmentsPerStep = 50
+	s.requireEnd(done)
 }
 
 func TestStoreRequestsWithoutProgressAreNoHang(t *testing.T) {

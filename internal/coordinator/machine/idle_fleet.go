@@ -19,7 +19,7 @@ func lacksEndpointHost(j *job) bool {
 // again and to resend what they hold. Once true, it stays so until the job makes progress.
 func (c *controller) isFleetIdle() bool {
 	j := c.job
-	if c.idleTime.After(j.dispatcher.LastProgress) {
+	if c.idleTime.After(j.dispatcher.LastProgress) || j.outages.HasReleasedVMs() {
 		return true
 	}
 	waitTime := j.cluster.clock.Since(j.dispatcher.LastProgress)

@@ -66,7 +66,7 @@ type job struct {
 	publisher  topology.Publisher
 	storage    storage.Tracker
 	rollback   *rollback.Detector
-	outages    outage.Monitor
+	outages    *outage.Monitor
 	meter      activity.Meter
 	outbox     *outbox.Outbox
 	rangeWait  ownership.Wait
@@ -97,6 +97,7 @@ func newJob(c *cluster, record *wire.JobRecord) *job {
 		progress:       &wire.ProgressRecord{},
 		ledger:         ledger.New(0, 0),
 		outbox:         outbox.New(record),
+		outages:        outage.NewMonitor(record),
 		needsReconcile: true,
 		phaseStart:     c.clock.Now(),
 		dequeueTime:    c.clock.Now(),

@@ -340,6 +340,7 @@ func TestStoreFaultsEndTheJobWithTheirCause(t *testing.T) {
 	} {
 		t.Run(outcome.String(), func(t *testing.T) {
 			s := newScenario(t, mainJobBytes, 3)
+			s.spec.RetryForSeconds = new(60.0)
 			s.data.SegmentOutcome = outcome
 			assert.Contains(t, s.runJob(expected).Reason, "injected store fault")
 		})

@@ -69,6 +69,7 @@ func emitMark(j *job) {
 	j.storage.AddChanges(storage.Urgent)
 	view := buildView(j)
 	view.Events = nil
+	view.Wait = nil
 	view.Plan = nil
 	if view.AdmittedPlan != nil {
 		view.AdmittedPlan.VmTypes = nil // A job that is rebuilt rents the default types.
@@ -102,6 +103,7 @@ func buildMark(j *job, sequence uint64, amount units.Money, view *hopcopyv1.Job)
 		StopCause:              status.ResolveStopCause(record, record.StopCause),
 		UnloweredMaxCost:       record.UnloweredMaxCost,
 		CommandCount:           record.CommandCount,
+		AnsweredMask:           record.AnsweredMask,
 		PendingNotifications:   record.PendingNotifications, // The slice is never edited.
 		Verification:           copyVerification(j),
 		RequestIds:             slices.Clone(record.RequestIds),

@@ -18,7 +18,7 @@ func queueNotification(j *job, event *hopcopyv1.Event) {
 	if j.cluster.config.WebhookURL != "" && !j.getSpec().DryRun && outbox.IsNotifiable(event.Kind) {
 		view := j.cap.HideUnmarkedAmount(buildView(j))
 		heldCount := 0
-		if j.isStopOverdue {
+		if j.isStopOverdue || j.isStopUnrecorded() && j.outages.IsWaiting() {
 			hideUnrecordedStop(j, view)
 			heldCount = countHeldNotifications(j)
 		}

@@ -8,7 +8,6 @@ import (
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/estimator"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/fleet"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/funding"
-	"github.com/hopcopy/hopcopy/internal/coordinator/machine/outage"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/replan"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/storage"
 	"github.com/hopcopy/hopcopy/internal/plan/forecast"
@@ -87,6 +86,10 @@ func (j *job) stopIfBlocked() {
 }
 
 func (j *job) advancePhase() {
+	if j.outages.IsDormant() {
+		advanceDormancy(j)
+		return
+	}
 	switch j.record.Phase {
 	case phaseList:
 		if waitForRange(j) {
@@ -119,10 +122,10 @@ func (j *job) advancePhase() {
 func holdsTasks(g *fleet.Gateway) bool { return len(g.Record.Tasks) > 0 }
 
 func (j *job) setPhase(phase wire.JobPhase) {
+	resetWait(j, phase)
 	j.record.Phase = phase
 	j.phaseStart = j.cluster.clock.Now()
 	j.finisher.Reset()
-	j.outages = outage.Monitor{}
 	j.starvation = funding.Starvation{}
 	j.publisher.InvalidateOverlay()
 	c := j.controller

@@ -10,7 +10,6 @@ import (
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/dispatch"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/fleet"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/funding"
-	"github.com/hopcopy/hopcopy/internal/coordinator/machine/outage"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/storage"
 )
 
@@ -105,7 +104,7 @@ func (j *job) advanceFinish() {
 }
 
 func (j *job) suspend() {
-	j.outages = outage.Monitor{}
+	j.outages.Reset()
 	j.starvation = funding.Starvation{}
 	if j.drainTasks() || j.cluster.clock.HasElapsed(j.phaseStart, maxSuspensionDrain) {
 		j.stopGateways()

@@ -119,7 +119,8 @@ func assessBudget(j *job) *funding.Budget {
 	projection := funding.Projection{
 		Spec: j.getSpec(), Cap: j.cap.GetAmount(), Stage: phaseStages[j.record.Phase], IsAdmitted: j.record.IsAdmitted,
 		MaxForfeit: units.MaxMoney, SpendRates: c.spendRates, ChunkBytes: units.Bytes(j.record.ChunkBytes),
-		IsAwaitingVMs:     j.needsGateways() && len(j.fleet.Gateways()) == 0 && (lacksEndpointHost(j) || isQueued(j)),
+		IsAwaitingVMs: j.needsGateways() && len(j.fleet.Gateways()) == 0 && (lacksEndpointHost(j) || isQueued(j) ||
+			j.outages.IsDormant()),
 		TimeSinceProgress: j.cluster.clock.Since(j.dispatcher.LastProgress),
 	}
 	projection.HasUnreleasedClaims = !j.record.IsAdmitted && !j.getSpec().DryRun && j.record.FinishedMask == 0 &&

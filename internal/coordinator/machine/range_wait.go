@@ -35,7 +35,7 @@ func waitForRange(j *job) bool {
 	if owner.State == statePaused {
 		reason += ", and is paused; resume or cancel it"
 	}
-	j.outages.SetVMReason(reason)
+	j.outages.SetVMReason("", reason)
 	j.phaseStart = j.cluster.clock.Now()
 	j.dispatcher.RecordProgress()
 	return true

@@ -77,6 +77,7 @@ func TestUndeliveredWebhookEventSurvivesAStateLoss(t *testing.T) {
 
 func TestRestartDoesNotChargeAMarkThatWasNeverWritten(t *testing.T) {
 	s := newBucketScenario(t, computeCap(10*units.GB, 2))
+	s.spec.RetryForSeconds = new(60.0)
 	s.IsWorkStoreReadOnly = true
 	s.startJob(0)
 	s.RunUntil(func() bool { return s.CountEvents("paused") > 0 })

@@ -102,6 +102,8 @@ func rebuildFromMark(j *job, mark *wire.Mark) {
 	record.IsAdmitted = mark.IsAdmitted
 	record.UnloweredMaxCost = mark.UnloweredMaxCost
 	record.CommandCount = mark.CommandCount
+	record.AnsweredMask = mark.AnsweredMask
+	j.outages.Reset()
 	if len(mark.RequestIds) > 0 { // The marks of earlier releases have none.
 		record.RequestIds = slices.Clone(mark.RequestIds)
 		record.RequestSpecHashes = mark.RequestSpecHashes

@@ -38,6 +38,7 @@ func TestJobLeavesAForbiddenRelayAlthoughItHasNoOtherRoute(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, mainJobBytes, 10)
+			s.spec.RetryForSeconds = new(60.0)
 			s.spec.AllowRegions = []string{"cheap"}
 			for _, region := range []string{"east", "west"} {
 				s.Network.LinkFactors[profile.LinkKey{Src: "source", Dst: region}] = 0

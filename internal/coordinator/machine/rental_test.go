@@ -69,6 +69,7 @@ func TestQuotaRefusalIsNamedAndLosesNoVM(t *testing.T) {
 	s := newSimulator(t, 1, buildProfile(nil))
 	s.Provider.StartErrors["east"] = &provision.RefusalError{Kind: provision.RefusalQuota, Cause: errors.New("5 vCPUs")}
 	_, spec := s.addDataset(10*units.GB, 10, 100*units.Dollar)
+	spec.RetryForSeconds = new(60.0)
 	require.Contains(t, s.WaitForJob(s.submitJob(spec)).Reason, "the account's quota is exhausted: 5 vCPUs")
 	require.Zero(t, s.CountEvents("gateway_lost"))
 }

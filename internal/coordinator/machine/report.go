@@ -84,6 +84,7 @@ func applyReport(j *job, g *fleet.Gateway, report *wire.Report) error {
 		if err := j.dispatcher.ApplyListBatch(g, batch); err != nil {
 			return err
 		}
+		recordAnswers(j)
 		j.controller.isStale = j.controller.isStale || len(batch.Split.GetPoints()) > 0
 		addedCount := int64(j.progress.Pass.Checkpoint.SegmentCount) - previousCount
 		j.checkpoint.AddCharge(j.cluster.requestPricer.PriceCollection(j.getSpec(), previousCount, addedCount))

@@ -26,7 +26,10 @@ func (o taskOwner) CompleteTask(task *wire.Task, result *wire.TaskResult) {
 		if o.isWorking() {
 			o.end(stateDone, causeNone, "")
 		}
+	case *wire.Task_StoreProbe:
+		o.outages.RecordProbe(result.Outcome != wire.TaskOutcome_TASK_OUTCOME_STORE_OUTAGE)
 	case *wire.Task_Verify:
+		recordAnswers(o.job)
 		applyVerifyResult(o.job, task, result)
 	case *wire.Task_Finish:
 		o.finisher.ApplyFinishedTask(kind.Finish)
@@ -50,6 +53,7 @@ func (o taskOwner) CompleteTask(task *wire.Task, result *wire.TaskResult) {
 
 func (o taskOwner) sealListing(result *wire.TaskResult) {
 	record := o.record
+	recordAnswers(o.job)
 	o.pass.SealListing(result, o.ledger.Settled())
 	switch {
 	case record.Phase != phaseList:

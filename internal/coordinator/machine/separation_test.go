@@ -185,6 +185,7 @@ func TestJobWithWithheldSentinelsPausesIfADestinationStaysDown(t *testing.T) {
 	for name, isUnreadable := range map[string]bool{"stale listing": false, "failed object": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, 100*units.GB, 10)
+			s.spec.RetryForSeconds = new(60.0)
 			s.data.Objects[0].IsSentinel = true
 			s.data.Objects[1].IsUnreadable = isUnreadable
 			s.startJob(3 * time.Second)
@@ -257,6 +258,7 @@ func TestWaitingForAnUnlistedDestinationKeepsTheCountsOfTheOthers(t *testing.T) 
 func TestCompleteDestinationIsShownWhileAnotherIsNeverListed(t *testing.T) {
 	s := newCloudScenario(t, looseCap, nil)
 	s.data, s.spec = s.addDataset(100*units.GB, 200, computeCap(100*units.GB, 2*looseCap))
+	s.spec.RetryForSeconds = new(195.0)
 	s.scaleLinksToWest(0)
 	s.startJob(0)
 	s.requireEastMarker()

@@ -7,7 +7,6 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/funding"
-	"github.com/hopcopy/hopcopy/internal/coordinator/machine/outage"
 )
 
 // isStopUnrecorded reports whether the job has stopped, but would run again after a loss of the replicated state.
@@ -23,21 +22,23 @@ func publishRecordedStop(j *job) {
 		j.record.StateBeforeStop = stateUnspecified
 		j.isStopOverdue = false
 		wakeRangeWaiters(j)
+		j.outages.Reset()
 		j.markRecordChanged()
 	}
 }
 
 // reportOverdueStop adds an event once the work store has failed to record a stop for as long as an active job would wait.
+// Only a job that is done waits out the whole outage, because any other stop needs a person anyway.
 func reportOverdueStop(j *job) {
-	failure := j.checkpoint.GetCurrentFailure(j.record.Outcome)
-	if !j.isStopUnrecorded() || j.isStopOverdue || failure == nil {
+	if !j.isStopUnrecorded() || j.isStopOverdue || j.checkpoint.GetCurrentFailure(j.record.Outcome) == nil {
 		return
 	}
-	decision := j.outages.Update(&outage.Observation{
-		Clock: j.cluster.clock, Timers: j.timers, MarkFailure: failure,
-		RetryForSeconds: j.getSpec().RetryForSeconds, IsCleaningUp: true,
-	})
+	decision := j.outages.Update(observeOutage(j))
+	if decision.IsAnnounced {
+		announceWait(j, "still_waiting", j.outages.Reason().Text)
+	}
 	if decision.Pause.Text != "" {
+		j.outages.Reset()
 		j.isStopOverdue = true
 		j.AddEvent("stop_unrecorded", "%s", describeUnrecordedStop(j, ""))
 	}

@@ -36,6 +36,7 @@ func TestStopIsShownOnlyOnceTheWorkStoreHasRecordedIt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, 100*units.GB, 2)
+			s.spec.RetryForSeconds = new(60.0)
 			s.startJob(time.Second)
 			test.stopJob(s)
 			s.IsWorkStoreReadOnly = true
@@ -61,6 +62,7 @@ func TestStopIsShownOnlyOnceTheWorkStoreHasRecordedIt(t *testing.T) {
 
 func TestWebhookLearnsOfAnUnrecordedStopBeforeTheStop(t *testing.T) {
 	s := newScenario(t, 100*units.GB, 2)
+	s.spec.RetryForSeconds = new(60.0)
 	var events []string
 	s.WebhookURL = "http://127.0.0.1/hook"
 	s.CallWebhook = func(body []byte) error {
@@ -74,10 +76,10 @@ func TestWebhookLearnsOfAnUnrecordedStopBeforeTheStop(t *testing.T) {
 	s.IsWorkStoreReadOnly = true
 	s.waitForOverdueStop()
 	s.RunFor(time.Minute)
-	require.Equal(t, []string{"stop_unrecorded"}, events)
+	require.Equal(t, []string{"waiting", "stop_unrecorded"}, events)
 	s.IsWorkStoreReadOnly = false
 	s.RunFor(time.Minute)
-	require.Equal(t, []string{"stop_unrecorded", "paused"}, events)
+	require.Equal(t, []string{"waiting", "stop_unrecorded", "paused"}, events)
 }
 
 func TestJobWithAnUnrecordedCancelKeepsItsLocations(t *testing.T) {

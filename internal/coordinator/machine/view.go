@@ -60,6 +60,7 @@ func buildView(j *job) *hopcopyv1.Job {
 		SeparationRefusal:   sanitizeText(j.controller.separation.GetRefusal()),
 	}
 	view := described.BuildView()
+	view.Wait = describeWait(j)
 	if isRaised := j.cap.CarryForfeit(view, j.terms.ComputeLongestLease()); isRaised {
 		j.storage.AddChanges(storage.JobRecord)
 	}

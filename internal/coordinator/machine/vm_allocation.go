@@ -59,7 +59,7 @@ func refreshAllocations(c *cluster) {
 	allocations := allocation.AllocateVMs(c.provider.quotas, demands)
 	for index, j := range jobs {
 		if j.allocation != nil && j.allocation.Status != allocations[index].Status {
-			if j.allocation.Status == allocation.StatusQueued {
+			if j.allocation.Status == allocation.StatusQueued && !j.outages.HasReleasedVMs() {
 				j.dispatcher.RecordProgress() // No timeout counts the time in the queue.
 			}
 			j.needsReconcile = true
@@ -114,7 +114,7 @@ func orderVMs(j *job) fleet.Orders {
 	granted := getAllocation(j)
 	if len(j.fleet.Gateways()) == 0 {
 		if granted.Status != allocation.StatusGranted {
-			return fleet.Orders{WaitReason: describeVMWait(j, granted.ShortRegion)}
+			return fleet.Orders{WaitRegion: granted.ShortRegion, WaitReason: describeVMWait(j, granted.ShortRegion)}
 		}
 		j.dequeueTime = j.cluster.clock.Now()
 	}
@@ -142,13 +142,13 @@ func limitToAccountQuotas(j *job, orders fleet.Orders) fleet.Orders {
 	}
 	for _, region := range orders.First {
 		if j.getSpec().IsEndpointRegion(region) && isDenied(region) {
-			return fleet.Orders{WaitReason: describeVMWait(j, region)}
+			return fleet.Orders{WaitRegion: region, WaitReason: describeVMWait(j, region)}
 		}
 	}
 	orders.First = slices.DeleteFunc(orders.First, func(region string) bool {
 		isRelayDenied := !j.getSpec().IsEndpointRegion(region) && isDenied(region)
 		if isRelayDenied && j.controller.planner.Target().GetRequiredVMs()[region] > 0 {
-			orders.WaitReason = describeVMWait(j, region)
+			orders.WaitRegion, orders.WaitReason = region, describeVMWait(j, region)
 		}
 		return isRelayDenied
 	})
@@ -284,9 +284,26 @@ func refuseIfNoVMIsFree(j *job) {
 		}
 	}
 	// Ordinary jobs keep their last VM, but may be about to end.
-	timeout := j.timers.ComputeDefaultRetryTime(0)
+	timeout := j.timers.ComputeMinRetryTime()
 	timeout = min(timeout, cmp.Or(units.ConvertSeconds(j.getSpec().DeadlineSeconds), timeout))
 	if j.cluster.clock.HasElapsed(j.phaseStart, timeout) {
 		j.end(stateRefused, causeOther, "no VM is free to meet the floor or deadline: "+j.outages.Reason().Text)
 	}
 }
+
+// isBlockedByJobs reports whether j lacks a first VM in a region, or in an account, whose VMs other jobs hold.
+func isBlockedByJobs(j *job) bool {
+	if len(j.cluster.jobs) < 2 || !j.needsGateways() {
+		return false
+	}
+	for region := range listTargets(j) {
+		if j.fleet.CountRented(region) == 0 && j.cluster.provider.getVMLimit(region) > 0 &&
+			(countAvailableVMs(j, region) == 0 || isAccountFull(j, region)) {
+			return !isInfeasible(j)
+		}
+	}
+	return false
+}
+
+// isInfeasible reports whether j could not get the VMs of its endpoints even alone.
+func isInfeasible(j *job) bool { return getAllocation(j).Status == allocation.StatusInfeasible }

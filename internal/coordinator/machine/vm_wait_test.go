@@ -249,7 +249,7 @@ func TestJobThatWaitsToWriteItsMarkersYieldsToAHighPriorityJob(t *testing.T) {
 			s.data, s.spec = s.addDataset(units.GB, 10, computeCap(units.GB, 10))
 			s.spec.RetryForSeconds = new(600.0)
 			s.data.FinishOutageMask = unavailableMask
-			s.startJob(20 * time.Second)
+			s.startJob(10 * time.Second) // It would release its VMs later.
 			require.Contains(t, s.Jobs[s.id].Reason, "injected store outage")
 			urgentID := s.submitOtherJob(units.GB, func(spec *hopcopyv1.JobSpec) { spec.HighPriority = true })
 			s.RunFor(30 * time.Second)

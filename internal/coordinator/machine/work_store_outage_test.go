@@ -13,6 +13,7 @@ import (
 
 func TestStopDuringAnOutageOfABilledWorkStoreIsMarkedAfterIt(t *testing.T) {
 	s := newBucketScenario(t, computeCap(10*units.GB, 2))
+	s.spec.RetryForSeconds = new(60.0)
 	s.startJob(time.Second)
 	s.IsWorkStoreReadOnly = true
 	s.RunUntil(func() bool { return s.CountEvents("paused") > 0 })
@@ -98,6 +99,7 @@ func TestPauseWithAnUnmarkedForfeitEndsWithTheLeaseOrTheMark(t *testing.T) {
 
 func TestHungWorkStoreIsNamedAndPausesTheJob(t *testing.T) {
 	s := newScenario(t, 100*units.GB, 2)
+	s.spec.RetryForSeconds = new(60.0)
 	s.startJob(time.Second)
 	s.WorkStoreHungUntil = s.Now.Add(10 * time.Minute)
 	s.RunFor(30 * time.Second)

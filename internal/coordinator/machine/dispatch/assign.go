@@ -23,6 +23,12 @@ func addTask(d *Dispatcher, g *fleet.Gateway, task *wire.Task) {
 	markTasksChanged(g)
 }
 
+// AssignStoreProbe makes g test the store at locationIndex in JobSpec.ListLocations.
+func AssignStoreProbe(d *Dispatcher, g *fleet.Gateway, locationIndex int) {
+	probe := &wire.StoreProbeTask{LocationIndex: uint32(locationIndex)}
+	addTask(d, g, &wire.Task{Kind: &wire.Task_StoreProbe{StoreProbe: probe}})
+}
+
 // AssignInitialTasks starts or continues the listing, or the link probe, once every endpoint region has a gateway.
 func AssignInitialTasks(d *Dispatcher, terms ListingTerms) {
 	spec := d.record.Job.Spec

@@ -202,6 +202,8 @@ func (d *Dispatcher) applyResult(g *fleet.Gateway, result *wire.TaskResult) {
 	}
 	isCleanup := task.GetFinish() != nil && !task.GetFinish().Complete
 	switch outcome := result.Outcome; {
+	case task.GetStoreProbe() != nil: // It is no progress, and its failure is not the job's.
+		d.owner.CompleteTask(task, result)
 	case task.GetList() != nil && shards.Find(d.progress.Pass.ListingShards, task.Id) == nil: // Its pass has ended.
 	case outcome == wire.TaskOutcome_TASK_OUTCOME_DONE && task.GetList() != nil:
 		d.completeShard(task, result)
@@ -227,7 +229,7 @@ func (d *Dispatcher) applyResult(g *fleet.Gateway, result *wire.TaskResult) {
 		d.limitRepairs(result)
 	default:
 		d.requeueTask(g, task)
-		applyFailure(d, g, result)
+		applyFailure(d, g, task, result)
 	}
 	if len(g.Record.Tasks) == 0 {
 		delete(d.sentBytes, g)

@@ -28,11 +28,11 @@ func TestSimultaneousFailuresDelayTheRetryOnce(t *testing.T) {
 	now := time.Unix(1e9, 0)
 	outage := &wire.TaskResult{Outcome: wire.TaskOutcome_TASK_OUTCOME_STORE_OUTAGE, Cause: "status 503"}
 	for range 10 {
-		retry.recordFailure(outage, now)
+		retry.recordFailure(outage, 0, now)
 	}
 	assert.Equal(t, "status 503", retry.Cause)
 	assert.Equal(t, now.Add(initialRetryDelay), retry.nextAttempt)
-	retry.recordFailure(outage, retry.nextAttempt)
+	retry.recordFailure(outage, 0, retry.nextAttempt)
 	assert.Equal(t, now.Add(3*initialRetryDelay), retry.nextAttempt)
 }
 

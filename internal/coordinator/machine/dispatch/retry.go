@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"math/bits"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -21,6 +22,10 @@ const (
 type Retry struct {
 	// Cause is empty unless tasks have failed since the job last made progress.
 	Cause string
+	// LastFailure is the time of Cause. If IsStoreFailure, the store at LocationIndex in JobSpec.ListLocations has failed.
+	LastFailure    time.Time
+	IsStoreFailure bool
+	LocationIndex  int
 
 	interruptionCount int
 	nextAttempt       time.Time
@@ -32,7 +37,7 @@ func isTransient(outcome wire.TaskOutcome) bool {
 }
 
 // applyFailure delays the retries of a task that has failed, or stops the job.
-func applyFailure(d *Dispatcher, g *fleet.Gateway, result *wire.TaskResult) {
+func applyFailure(d *Dispatcher, g *fleet.Gateway, task *wire.Task, result *wire.TaskResult) {
 	isStoreFailure := result.Outcome == wire.TaskOutcome_TASK_OUTCOME_STORE_OUTAGE ||
 		result.Outcome == wire.TaskOutcome_TASK_OUTCOME_STORE_UNAVAILABLE
 	isIsolated := isStoreFailure && d.owner.IsolateFailure(result)
@@ -41,11 +46,19 @@ func applyFailure(d *Dispatcher, g *fleet.Gateway, result *wire.TaskResult) {
 	case !isIsolated && !isTransient(result.Outcome):
 		d.owner.FailTask(result)
 	case g.IsActive():
-		d.Retry.recordFailure(result, d.clock.Now())
+		d.Retry.recordFailure(result, findFailedLocation(task, result), d.clock.Now())
 	}
 }
 
-func (r *Retry) recordFailure(result *wire.TaskResult, now time.Time) {
+// findFailedLocation attributes to the source every failure that no destination has caused.
+func findFailedLocation(task *wire.Task, result *wire.TaskResult) (locationIndex int) {
+	if finish := task.GetFinish(); finish != nil {
+		return 1 + int(finish.DestinationIndex)
+	}
+	return bits.Len32(result.FailedDestinationMask)
+}
+
+func (r *Retry) recordFailure(result *wire.TaskResult, locationIndex int, now time.Time) {
 	cause := result.Cause
 	if result.Outcome == wire.TaskOutcome_TASK_OUTCOME_INTERRUPTED {
 		r.interruptionCount++
@@ -57,7 +70,8 @@ func (r *Retry) recordFailure(result *wire.TaskResult, now time.Time) {
 	if r.Cause == "" {
 		r.delay = backoff.ExponentialBackOff{InitialInterval: initialRetryDelay, Multiplier: 2, MaxInterval: maxRetryDelay}
 	}
-	r.Cause = cause
+	r.Cause, r.LastFailure, r.LocationIndex = cause, now, locationIndex
+	r.IsStoreFailure = result.Outcome != wire.TaskOutcome_TASK_OUTCOME_INTERRUPTED
 	if !now.Before(r.nextAttempt) {
 		r.nextAttempt = now.Add(r.delay.NextBackOff())
 	}

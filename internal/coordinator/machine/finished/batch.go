@@ -13,6 +13,7 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/outage"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/ownership"
 	"github.com/hopcopy/hopcopy/internal/job/selection/keylist"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -72,7 +73,7 @@ func summarizeRecord(record *wire.JobRecord) *wire.JobRecord {
 		Job: &hopcopyv1.Job{
 			Id: job.Id, Spec: job.Spec, State: job.State, SubmitTime: job.SubmitTime, IsArchived: job.IsArchived,
 		},
-		Outcome: record.Outcome, EndUnixNanos: record.EndUnixNanos,
+		Outcome: record.Outcome, EndUnixNanos: record.EndUnixNanos, AnsweredMask: record.AnsweredMask,
 		RequestIds: record.RequestIds, RequestSpecHashes: record.RequestSpecHashes,
 	}
 	if job.AdmittedPlan != nil {
@@ -125,7 +126,7 @@ func ReplaceSummaries(previous *wire.FinishedBatch, summaries []*wire.JobRecord)
 
 // listKeys returns what a job is looked up by, apart from its ID.
 func listKeys(summary *wire.JobRecord) []string {
-	keys := ownership.ListHistoryKeys(summary.Job.Spec)
+	keys := slices.Concat(ownership.ListHistoryKeys(summary.Job.Spec), outage.ListAnswerKeys(summary))
 	for _, id := range summary.RequestIds {
 		keys = append(keys, formatRequestKey(id))
 	}

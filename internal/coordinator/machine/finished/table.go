@@ -67,6 +67,12 @@ func (t Table) FindJob(jobID string) *wire.JobRecord {
 	return nil
 }
 
+// HasKey reports whether a job has the hash of key.
+func (t Table) HasKey(key string) bool {
+	hash := HashKey(key)
+	return slices.ContainsFunc(t, func(batch *wire.FinishedBatch) bool { return containsHash(batch.KeyHashes, hash) })
+}
+
 // findByKey returns the summary of a job with key for which isMatch holds, or nil.
 func (t Table) findByKey(key string, isMatch func(*wire.JobRecord) bool) *wire.JobRecord {
 	hash := HashKey(key)

@@ -81,6 +81,9 @@ func (f *Fleet) HasLease() bool {
 // ComputeSilence returns the time since any gateway last sent a message in this term.
 func (f *Fleet) ComputeSilence() time.Duration { return f.clock.Since(f.lastMessage) }
 
+// ResetSilence restarts ComputeSilence, for a job that expects no message because it has released its gateways.
+func (f *Fleet) ResetSilence() { f.lastMessage = f.clock.Now() }
+
 // CountByRegion returns the number of matching gateways in each region that has one.
 func (f *Fleet) CountByRegion(isMatch func(*Gateway) bool) map[string]int {
 	counts := map[string]int{}

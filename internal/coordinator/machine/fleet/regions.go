@@ -52,6 +52,8 @@ type regionHealth struct {
 	shortageCause               string
 	// hasBooted is set once a gateway has reported. isIsolated lasts until another does.
 	hasBooted, isIsolated bool
+	// hasAnswered is set once the provider has started a VM, or refused one for lack of capacity.
+	hasAnswered bool
 	// vmLimit applies to plans until limitExpiry.
 	vmLimit                                     int
 	nextStart, limitExpiry, nextReplacement     time.Time
@@ -96,7 +98,20 @@ func (r *Regions) computeBootTimeout(region string) time.Duration {
 	return policy.ComputeBootTimeout(r.EstimateBootTime(region)) * time.Duration(1+r.getHealth(region).startFailureCount)
 }
 
-func (r *Regions) recordStart(region string) { r.getHealth(region).shortageCause = "" }
+// HasAnswered reports whether the provider has started a VM in region, or refused one for lack of capacity.
+func (r *Regions) HasAnswered(region string) bool { return r.getHealth(region).hasAnswered }
+
+// AllowStarts ends the delays that follow failed starts.
+func (r *Regions) AllowStarts() {
+	for _, health := range r.byName {
+		health.nextStart = time.Time{}
+	}
+}
+
+func (r *Regions) recordStart(region string) {
+	health := r.getHealth(region)
+	health.shortageCause, health.hasAnswered = "", true
+}
 
 func (r *Regions) recordBoot(g *Gateway) {
 	health := r.getHealth(g.Region)
@@ -118,7 +133,7 @@ func (r *Regions) recordShortage(region string, vmCount int, hasReportedVMs bool
 	if now.Sub(health.lastShortage) > shortageGracePeriod {
 		health.shortageStart = now
 	}
-	health.lastShortage = now
+	health.lastShortage, health.hasAnswered = now, true
 	health.nextStart = now.Add(capacityRetryInterval)
 	if !hasReportedVMs || now.Sub(health.shortageStart) >= shortageGracePeriod {
 		health.shortageCause = refusal.Error()

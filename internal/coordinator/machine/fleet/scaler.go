@@ -44,8 +44,8 @@ type Goal struct {
 type Orders struct {
 	// First holds the target regions without any gateway. Further is ordered to fill all regions evenly.
 	First, Further []string
-	// WaitReason says which region the job cannot get any VM in, or is empty.
-	WaitReason string
+	// WaitReason says why the job cannot get any VM in WaitRegion. Both are empty if there is no such region.
+	WaitRegion, WaitReason string
 }
 
 // Scaler moves a fleet toward a goal.
@@ -85,15 +85,14 @@ func (s *Scaler) Reconcile(goal Goal) (orders Orders) {
 	for _, region := range regions {
 		counts[region] = min(goal.Targets[region], goal.CountAvailable(region))
 		if counts[region] == 0 && serving[region] == 0 {
-			return Orders{WaitReason: DescribeWait(region, goal.DescribeShortage(region))}
+			return Orders{WaitRegion: region, WaitReason: DescribeWait(region, goal.DescribeShortage(region))}
 		}
 	}
 	startable := map[string]int{}
 	for _, region := range regions {
 		startable[region] = min(counts[region]-serving[region], s.countStartable(goal, region))
-		if cause := s.fleet.Regions.describeFailure(region); cause != "" && s.fleet.FindActive(region) == nil &&
-			!s.fleet.Regions.getHealth(region).isIsolated {
-			orders.WaitReason = DescribeWait(region, cause)
+		if cause := s.describeFailure(region); cause != "" {
+			orders.WaitRegion, orders.WaitReason = region, DescribeWait(region, cause)
 		}
 		if serving[region] == 0 && startable[region] > 0 {
 			orders.First = append(orders.First, region)
@@ -115,6 +114,22 @@ func (s *Scaler) Reconcile(goal Goal) (orders Orders) {
 		serving[best]++
 		startable[best]--
 	}
+}
+
+// describeFailure says why region has no active gateway, or is empty if it has one or may soon have one.
+func (s *Scaler) describeFailure(region string) string {
+	f := s.fleet
+	health := f.Regions.getHealth(region)
+	if f.FindActive(region) != nil || health.isIsolated {
+		return ""
+	}
+	cause := f.Regions.describeFailure(region)
+	// Only a boot that the job has measured tells a region that is down from one that is slower than its profile.
+	if cause == "" && health.hasBooted && (health.startFailureCount > 0 ||
+		f.Contains(func(g *Gateway) bool { return g.Region == region && g.state == Overdue })) {
+		return "its new gateways do not report"
+	}
+	return cause
 }
 
 // DescribeWait returns the reason of a job that lacks a VM.

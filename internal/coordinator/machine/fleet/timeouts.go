@@ -7,11 +7,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/policy"
 )
 
-const (
-	finalReportTimeout = 3 * time.Second
-	// An overdue VM is given up after maxBootTimeouts times its boot timeout, even if nothing needs its quota.
-	maxBootTimeouts = 3
-)
+const finalReportTimeout = 3 * time.Second
 
 // ApplyTimeouts suspects silent gateways, and gives up those that are dead or that nothing would wait for.
 func ApplyTimeouts(f *Fleet) {
@@ -42,7 +38,8 @@ func findLossCause(g *Gateway) string {
 		return "its lease ended"
 	case f.Provider.hasExited(g):
 		return "its VM is no longer running"
-	case g.state == Overdue && f.clock.HasElapsed(g.stateTime, (maxBootTimeouts-1)*f.Regions.computeBootTimeout(g.Region)):
+	case g.state == Overdue &&
+		f.clock.HasElapsed(g.stateTime, (policy.MaxBootTimeouts-1)*f.Regions.computeBootTimeout(g.Region)):
 		return describeSilence(g)
 	case g.state == Stopping && f.clock.HasElapsed(g.stateTime, finalReportTimeout+f.computeOverloadGrace()):
 		return fmt.Sprintf("no final report within %v", g.Age().Truncate(time.Second))

@@ -28,6 +28,8 @@ const (
 	markStallTimeout = 10 * time.Second
 	// A retry that backs off waits for the age of its summary divided by markBackoffDivisor.
 	markBackoffDivisor = 2
+	// waitingMarkBackoffDivisor replaces it for a job that continues, or is done, once the mark is written.
+	waitingMarkBackoffDivisor = 20
 	// markBatchCount marks are prepaid at once, and as many stay prepaid, so that a job can end at its cap.
 	markBatchCount = 8
 )
@@ -292,13 +294,19 @@ func (c *Checkpoint) Update(b *Budget, summary Summary) bool {
 	return true
 }
 
-// computeRetryInterval returns the delay after a failed mark. A stopped job backs off if its marks are billed.
+// computeRetryInterval returns the delay after a failed mark. A job without VMs backs off if its marks are billed.
 func (c *Checkpoint) computeRetryInterval(b *Budget, summary Summary) time.Duration {
-	if b.Stage == Idle && c.markCharge.Cost > 0 && summary == c.issued && c.state == markUnconfirmed &&
-		!c.summaryTime.IsZero() {
-		return max(markRetryInterval, c.lastFailure.Sub(c.summaryTime)/markBackoffDivisor)
+	if c.markCharge.Cost == 0 || summary != c.issued || c.state != markUnconfirmed || c.summaryTime.IsZero() {
+		return markRetryInterval
 	}
-	return markRetryInterval
+	switch age := c.lastFailure.Sub(c.summaryTime); {
+	case b.IsAwaitingVMs || summary.State == hopcopyv1.JobState_JOB_STATE_DONE:
+		return max(markRetryInterval, age/waitingMarkBackoffDivisor)
+	case b.Stage == Idle:
+		return max(markRetryInterval, age/markBackoffDivisor)
+	default:
+		return markRetryInterval
+	}
 }
 
 // chooseAmount returns the amount of the next mark, and whether the current one must be replaced.

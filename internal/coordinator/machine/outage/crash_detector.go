@@ -39,16 +39,15 @@ func (d *crashDetector) addLoss(loss Loss, lastProgress time.Time) {
 	d.seriesByRegion[loss.Region] = series
 }
 
-// describeCrashLoop returns "" unless a series continues. It ends once a replacement has outlived the whole series.
-func (d *crashDetector) describeCrashLoop(o *Observation) string {
-	description := ""
+// describeCrashLoop returns no reason unless a series continues. It ends once a replacement has outlived all of it.
+func (d *crashDetector) describeCrashLoop(o *Observation) (reason Reason) {
 	for region, series := range d.seriesByRegion {
 		isRecent := o.Clock.Since(series.last.Time) <= series.last.Time.Sub(series.firstTime)+o.Timers.Replacement
-		if series.count >= minCrashCount && series.last.Time.After(o.LastProgress) && isRecent {
-			// The maximum does not depend on the order of the map.
-			description = max(description,
-				fmt.Sprintf("%d consecutive gateways in %s were lost: %s", series.count, region, series.last.Cause))
+		// The last region by name does not depend on the order of the map.
+		if series.count >= minCrashCount && series.last.Time.After(o.LastProgress) && isRecent && region > reason.Region {
+			text := fmt.Sprintf("%d consecutive gateways in %s were lost: %s", series.count, region, series.last.Cause)
+			reason = Reason{Cause: VMs, Region: region, Text: text}
 		}
 	}
-	return description
+	return reason
 }

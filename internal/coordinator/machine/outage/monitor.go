@@ -1,80 +1,124 @@
-// Package outage names what keeps a job from making progress, and decides when it has waited for too long.
+// Package outage names what keeps a job from making progress, decides which VMs it keeps meanwhile, and when it has
+// waited for too long. See journal/waiting-out-outages.md.
 package outage
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/funding"
-	"github.com/hopcopy/hopcopy/internal/coordinator/machine/policy"
-	"github.com/hopcopy/hopcopy/internal/plan/profile"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// Observation is the state of a job that needs gateways.
-type Observation struct {
-	Clock        *policy.Clock
-	Timers       policy.Timers
-	LastProgress time.Time
-	// WorkCount changes whenever a gateway starts a store request or receives data.
-	WorkCount int64
-
-	// MarkFailure is the error of the last write of a spend mark.
-	MarkFailure error
-	// Each of these is empty unless a task is being retried, a separation was refused or the plan must wait.
-	RetryCause, SeparationRefusal string
-	PlanWait                      Reason
-	Cuts                          []profile.LinkKey
-	AreLinksStalled               bool
-	// IsQueued is set while the job waits, at no cost, for other jobs to release their VMs.
-	IsQueued bool
-
-	PlannedDuration time.Duration
-	// RetryForSeconds is nil unless the job has --retry-for.
-	RetryForSeconds *float64
-	// IsCleaningUp is set for a canceled or failed job.
-	IsCleaningUp bool
-}
-
-// Reason says why a job waits or pauses. The zero value means that it does not.
-type Reason struct {
-	Text        string
-	IsCapTooLow bool
-}
+const (
+	// minDefaultTimeout applies to stores and regions that have answered.
+	minDefaultTimeout = 6 * time.Hour
+	// minAnnouncementDelay keeps the faults that the controller repairs from the webhook.
+	minAnnouncementDelay = 30 * time.Second
+)
 
 // Decision is the result of one observation.
 type Decision struct {
 	// HasStartedWaiting is set if the job had no reason to wait before.
 	HasStartedWaiting bool
-	Pause             Reason
+	// IsAnnounced is set once for each wait that lasts, and HasContinued at the progress that ends such a wait.
+	IsAnnounced, HasContinued bool
+	// HasWoken is set at the end of a WaitUntil.
+	HasWoken bool
+	Pause    Reason
 }
 
-// Monitor follows the outages of one phase of a job. The zero value knows of none.
+// Monitor follows the waits of one phase of a job.
 type Monitor struct {
-	reason    Reason
-	start     time.Time
-	vmReason  string
-	wasQueued bool
-	hang      hangDetector
-	crashes   crashDetector
+	record *wire.JobRecord
+	// isChanged is set by a change of record.Wait that a new leader needs.
+	isChanged bool
+	// reason is that of the last observation. An outage has been the reason since reasonStart.
+	reason                                Reason
+	reasonStart, lastUpdate, lastProgress time.Time
+	// isExempt is set while the wait does not count toward the timeout.
+	isExempt bool
+	vmReason Reason
+	hang     hangDetector
+	crashes  crashDetector
+	probe    probeState
 }
 
-// Reason returns what the job waits for.
-func (m *Monitor) Reason() Reason { return m.reason }
+// NewMonitor returns a monitor that continues record.Wait, and updates it in place.
+func NewMonitor(record *wire.JobRecord) *Monitor {
+	m := &Monitor{record: record}
+	if !m.isWaitDurable() {
+		record.Wait = nil
+	}
+	return m
+}
+
+// isWaitDurable reports whether the end of the wait is stored at once. A short wait causes no write.
+func (m *Monitor) isWaitDurable() bool { return m.record.Wait.GetIsAnnounced() || m.HasReleasedVMs() }
+
+// Reset forgets the wait and all observations.
+func (m *Monitor) Reset() {
+	m.record.Wait = nil
+	*m = Monitor{record: m.record}
+}
+
+// TakeChange reports whether the record has changed since the last call.
+func (m *Monitor) TakeChange() (isChanged bool) {
+	isChanged, m.isChanged = m.isChanged, false
+	return isChanged
+}
+
+// Reason returns what the job waits for. Once it has released its VMs, only progress ends that.
+func (m *Monitor) Reason() Reason {
+	if !m.HasReleasedVMs() {
+		return m.reason
+	}
+	return m.getRecordedReason()
+}
+
+func (m *Monitor) getRecordedReason() Reason {
+	wait := m.record.Wait
+	return Reason{
+		Cause: wait.Cause, Text: wait.Text, Region: wait.Region, LocationIndex: int(wait.LocationIndex),
+		IsCapTooLow: wait.IsCapTooLow,
+	}
+}
 
 // IsWaiting reports whether the job has a Reason.
-func (m *Monitor) IsWaiting() bool { return m.reason.Text != "" }
+func (m *Monitor) IsWaiting() bool { return m.Reason().Text != "" }
+
+// DescribeWait returns nil unless the job waits.
+func (m *Monitor) DescribeWait(o *Observation) *hopcopyv1.Wait {
+	if !m.IsWaiting() {
+		return nil
+	}
+	wait := m.record.Wait
+	view := &hopcopyv1.Wait{
+		Cause: wait.Cause, Reason: wait.Text, Region: wait.Region, StartTime: timestamppb.New(m.getStart()),
+	}
+	if !m.isExempt && !wait.IsScheduled {
+		view.PauseTime = timestamppb.New(m.computeDeadline(o))
+	}
+	if wait.Stage == released && wait.NextProbeUnixNanos != 0 {
+		view.NextProbeTime = timestamppb.New(time.Unix(0, wait.NextProbeUnixNanos))
+	}
+	return view
+}
 
 // ComputeMaxWaitTime returns for how long a waiting job would wait again after a resumption.
 // It is zero if the job waits only for a higher cap or for other jobs.
 func (m *Monitor) ComputeMaxWaitTime(o *Observation) time.Duration {
-	if m.reason.IsCapTooLow || o.IsQueued {
+	if !m.IsWaiting() || m.Reason().IsCapTooLow || o.IsQueued || m.record.Wait.IsScheduled {
 		return 0
 	}
-	return m.computeRetryTimeout(o)
+	return m.computeTimeout(o)
 }
 
 // ComputeHangTime returns for how long a job without a Reason has started no store request and received no data.
@@ -85,94 +129,123 @@ func (m *Monitor) ComputeHangTime(now time.Time) time.Duration {
 	return now.Sub(m.hang.lastWork)
 }
 
-// SetVMReason records why the job lacks a VM that it needs. An empty text means that it lacks none.
-func (m *Monitor) SetVMReason(text string) { m.vmReason = text }
+// SetVMReason records why the job lacks a VM that it needs in region. An empty text means that it lacks none.
+func (m *Monitor) SetVMReason(region, text string) {
+	m.vmReason = Reason{}
+	if text != "" {
+		m.vmReason = Reason{Cause: VMs, Region: region, Text: text}
+	}
+}
 
 // RecordLoss counts loss toward a crash loop, unless the job has made progress since the region's previous loss.
 func (m *Monitor) RecordLoss(loss Loss, lastProgress time.Time) {
 	m.crashes.addLoss(loss, lastProgress)
 }
 
-// Update pauses the job if its outage needs an operator or has lasted too long.
-func (m *Monitor) Update(o *Observation) Decision {
+// Update advances the wait, and pauses the job if its outage needs an operator or has lasted too long.
+func (m *Monitor) Update(o *Observation) (decision Decision) {
+	now := o.Clock.Now()
+	if m.record.Wait.GetIsScheduled() {
+		return m.updateScheduledWait(now)
+	}
 	wasWaiting := m.IsWaiting()
-	m.reason = m.findReason(o)
+	if m.isExempt {
+		m.record.Wait.ExemptNanos += int64(now.Sub(m.lastUpdate))
+	}
+	if !m.lastUpdate.IsZero() && o.LastProgress.After(m.lastProgress) && m.record.Wait != nil {
+		decision.HasContinued = m.record.Wait.IsAnnounced
+		m.isChanged = m.isChanged || m.isWaitDurable()
+		m.record.Wait = nil
+	}
+	m.lastUpdate, m.lastProgress = now, o.LastProgress
+	if !m.IsDormant() {
+		m.setReason(o, m.findReason(o))
+	}
+	m.isExempt = m.IsWaiting() && o.IsQueued
 	if !m.IsWaiting() {
-		return Decision{Pause: m.hang.detectHang(o, m.computeRetryTimeout(o))}
+		return decision
 	}
-	if !wasWaiting {
-		m.hang = hangDetector{}
-		// A new attempt that fails again does not restart the wait.
-		if !m.start.After(o.LastProgress) {
-			m.start = o.Clock.Now()
-		}
+	decision.HasStartedWaiting = !wasWaiting
+	if decision.Pause = m.checkTimeout(o); decision.Pause.Text != "" || o.IsCleaningUp {
+		return decision
 	}
-	if m.wasQueued && !o.IsQueued {
-		m.start = o.Clock.Now() // The wait for other jobs does not count against the start of a VM.
+	if wait := m.record.Wait; !wait.IsAnnounced && wait.Cause != OtherJobs &&
+		now.Sub(m.getStart())-time.Duration(wait.ExemptNanos) >= max(o.Timers.Persistence, minAnnouncementDelay) {
+		wait.IsAnnounced, decision.IsAnnounced = true, true
 	}
-	m.wasQueued = o.IsQueued
-	if o.IsQueued {
-		m.start = o.Clock.Now()
-		return Decision{HasStartedWaiting: !wasWaiting}
+	if !o.IsStopped {
+		m.advanceStage(o)
 	}
-	return Decision{HasStartedWaiting: !wasWaiting, Pause: m.checkTimeout(o)}
+	return decision
 }
 
-func (m *Monitor) findReason(o *Observation) Reason {
-	if err := o.MarkFailure; err != nil {
-		return Reason{"the work store is not writable: " + err.Error(), errors.Is(err, funding.ErrMarkUnaffordable)}
+// setReason starts a wait if there is none. A new attempt that fails again does not restart it.
+func (m *Monitor) setReason(o *Observation, reason Reason) {
+	if m.reason.Text == "" || reason.Cause == OtherJobs {
+		m.reasonStart = o.Clock.Now()
 	}
-	switch cause := cmp.Or(o.RetryCause, m.vmReason, m.crashes.describeCrashLoop(o)); {
-	case cause != "":
-		return Reason{Text: cmp.Or(o.SeparationRefusal, cause)}
-	case o.Clock.Since(o.LastProgress) < o.Timers.Suspicion:
-		return Reason{}
-	case o.SeparationRefusal != "":
-		return Reason{Text: o.SeparationRefusal}
-	case len(o.Cuts) > 0:
-		text := fmt.Sprintf("link %v is unreachable", o.Cuts[0])
-		if o.PlanWait.Text != "" {
-			text += ", and " + o.PlanWait.Text
+	if m.reason = reason; reason.Text == "" {
+		return
+	}
+	if m.record.Wait == nil {
+		start := o.Clock.Now()
+		if !m.hang.lastWork.IsZero() && reason.Cause == Stall {
+			start = m.hang.getStart(o)
 		}
-		return Reason{text, o.PlanWait.IsCapTooLow}
-	case o.AreLinksStalled:
-		return Reason{Text: "no link delivers anything"}
-	default:
-		return o.PlanWait
+		m.record.Wait = &wire.WaitRecord{StartUnixNanos: start.UnixNano()}
 	}
+	wait := m.record.Wait
+	if wait.Cause != reason.Cause || wait.Region != reason.Region || int(wait.LocationIndex) != reason.LocationIndex {
+		wait.HasAnswered = false
+	}
+	wait.Cause, wait.Region, wait.LocationIndex = reason.Cause, reason.Region, uint32(reason.LocationIndex)
+	wait.Text, wait.IsCapTooLow = strings.ToValidUTF8(reason.Text, "\uFFFD"), reason.IsCapTooLow
+	wait.HasAnswered = wait.HasAnswered || !o.IsCleaningUp && o.Job.HasAnswered(reason)
 }
+
+func (m *Monitor) getStart() time.Time { return time.Unix(0, m.record.Wait.StartUnixNanos) }
 
 // checkTimeout returns the reason for a pause once the wait has timed out.
 func (m *Monitor) checkTimeout(o *Observation) Reason {
-	switch timeout := m.computeRetryTimeout(o); {
-	case errors.Is(o.MarkFailure, funding.ErrMarkUnaffordable),
-		errors.Is(o.MarkFailure, store.ErrUnavailable) && !errors.Is(o.MarkFailure, store.ErrOutage):
-		if o.Clock.HasElapsed(m.start, o.Timers.Replacement) {
-			return m.reason
+	if errors.Is(o.MarkFailure, funding.ErrMarkUnaffordable) ||
+		errors.Is(o.MarkFailure, store.ErrUnavailable) && !errors.Is(o.MarkFailure, store.ErrOutage) {
+		if o.Clock.HasElapsed(m.reasonStart, o.Timers.Replacement) {
+			return describeMarkFailure(o.MarkFailure)
 		}
-	case o.Clock.HasElapsed(m.start, timeout) && o.Clock.HasElapsed(o.LastProgress, timeout):
-		return Reason{describeTimeout(timeout, m.reason.Text), m.reason.IsCapTooLow}
+		return Reason{}
+	}
+	timeout := m.computeTimeout(o)
+	switch {
+	case o.IsQueued, o.Clock.Now().Before(m.computeDeadline(o)):
+	case m.getStage() == retrying && m.reason.Text == "" && o.Clock.Since(m.getStageStart()) < computeAttemptTime(o.Timers):
+	case o.Clock.HasElapsed(time.Time{}, min(timeout, computeAttemptTime(o.Timers))): // A new leader makes its own.
+		reason := m.Reason()
+		reason.Text = fmt.Sprintf("no progress for %v: %s", timeout.Round(time.Second), reason.Text)
+		return reason
 	}
 	return Reason{}
 }
 
-// computeRetryTimeout returns how long the job waits without progress before it pauses.
+func (m *Monitor) computeDeadline(o *Observation) time.Time {
+	return m.getStart().Add(m.computeTimeout(o)).Add(time.Duration(m.record.Wait.ExemptNanos))
+}
+
+// computeTimeout returns how long the job waits without progress before it pauses.
 // A canceled or failed job has only its cleanup to lose, which the next job repeats.
-func (m *Monitor) computeRetryTimeout(o *Observation) time.Duration {
-	timeout := o.Timers.ComputeDefaultRetryTime(o.PlannedDuration)
-	if o.RetryForSeconds != nil {
+func (m *Monitor) computeTimeout(o *Observation) time.Duration {
+	timeout := o.Timers.ComputeMinRetryTime()
+	switch {
+	case o.RetryForSeconds != nil:
 		timeout = units.ConvertSeconds(*o.RetryForSeconds)
+	case m.record.Wait.HasAnswered:
+		timeout = max(o.PlannedDuration, minDefaultTimeout)
 	}
 	switch {
 	case !o.IsCleaningUp:
 		return timeout
-	case m.vmReason != "":
+	case m.vmReason.Text != "":
 		return min(timeout, o.Timers.Persistence)
 	default:
-		return min(timeout, o.Timers.ComputeDefaultRetryTime(0))
+		return min(timeout, o.Timers.ComputeMinRetryTime())
 	}
-}
-
-func describeTimeout(timeout time.Duration, cause string) string {
-	return fmt.Sprintf("no progress for %v: %s", timeout.Round(time.Second), cause)
 }

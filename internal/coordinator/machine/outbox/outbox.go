@@ -24,6 +24,7 @@ const (
 var eventNames = map[string]string{
 	"done": "done", "paused": "paused", "failed": "failed", "refused": "refused", "floor_missed": "will_miss_deadline",
 	"stop_unrecorded": "stop_unrecorded", "coordinator_lost": "coordinator_lost",
+	"still_waiting": "waiting", "continued": "continued",
 }
 
 // IsNotifiable reports whether events of the kind are sent.
@@ -37,6 +38,7 @@ type requestBody struct {
 	JobID         string            `json:"job_id"`
 	Labels        map[string]string `json:"labels,omitempty"`
 	Reason        string            `json:"reason,omitempty"`
+	WaitCause     string            `json:"wait_cause,omitempty"`
 	NextStep      string            `json:"next_step,omitempty"`
 	SpentUSD      float64           `json:"spent_usd"`
 	MaxCostUSD    float64           `json:"max_cost_usd"`
@@ -79,11 +81,15 @@ func New(record *wire.JobRecord) *Outbox { return &Outbox{record: record} }
 func (o *Outbox) AddNotification(id string, event *hopcopyv1.Event, view *hopcopyv1.Job, heldCount int) {
 	name := eventNames[event.Kind]
 	spent := units.Money(view.SpentNanodollars)
+	waitCause := ""
+	if view.Wait != nil {
+		waitCause = view.Wait.Cause.Name()
+	}
 	body, _ := json.Marshal(requestBody{ // All numbers are finite.
 		ID: id, Event: name, Time: event.Time.AsTime(), JobID: view.Id, Labels: view.Spec.Labels,
 		// Chat services interpret this field as markup, so it holds no text from users.
 		Text:   fmt.Sprintf("hopcopy %s: %s, %v spent", view.Id, name, spent),
-		Reason: view.Reason, NextStep: view.NextStep, ObjectsFailed: view.ObjectsFailed,
+		Reason: view.Reason, WaitCause: waitCause, NextStep: view.NextStep, ObjectsFailed: view.ObjectsFailed,
 		SpentUSD: spent.USD(), MaxCostUSD: units.Money(view.MaxCostNanodollars).USD(),
 		Directories: view.Spec.Selection.GetDirectories(), Partners: listPartners(view),
 	})

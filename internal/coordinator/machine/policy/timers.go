@@ -72,12 +72,13 @@ func DeriveTimers(scales TimeScales) Timers {
 	return timers
 }
 
+// MaxBootTimeouts is the age, in boot timeouts, at which an overdue VM is given up even if nothing needs its quota.
+const MaxBootTimeouts = 3
+
 // ComputeBootTimeout returns the age at which a VM that usually boots in boot is overdue.
 func ComputeBootTimeout(boot time.Duration) time.Duration {
 	return max(boot+20*time.Second, boot*7/4)
 }
 
-// ComputeDefaultRetryTime returns how long a job that is planned to take plannedDuration waits out an outage.
-func (t Timers) ComputeDefaultRetryTime(plannedDuration time.Duration) time.Duration {
-	return max(plannedDuration, time.Minute+3*t.Boot)
-}
+// ComputeMinRetryTime returns how long a job waits for a store or a region that may not exist.
+func (t Timers) ComputeMinRetryTime() time.Duration { return time.Minute + 3*t.Boot }

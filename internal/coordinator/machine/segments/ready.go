@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
+
 	"github.com/hopcopy/hopcopy/internal/base/units"
 )
 
