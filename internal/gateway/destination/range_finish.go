@@ -131,8 +131,11 @@ func (c rootCloser) closeRoot(ctx context.Context) error {
 func (c rootCloser) attemptClose(ctx context.Context, flag receipt.RangeFlag, writer store.Writer,
 ) (isFenced bool, _ error) {
 	err := pipeline.RunTogether(func() error { return c.writer.WriteMetadata(ctx, flag.FormatName(), nil) }, func() error {
-		return deleteNames(ctx, c.writer,
-			buildFlag(c.owner, receipt.FlagWriting).FormatName(), buildFlag(c.owner, receipt.FlagCompacting).FormatName())
+		names, err := receipt.ListWritingFlags(ctx, c.target, c.owner.JobID)
+		if err != nil {
+			return err
+		}
+		return deleteNames(ctx, c.writer, append(names, buildFlag(c.owner, receipt.FlagCompacting).FormatName())...)
 	})
 	if err != nil {
 		return false, err

@@ -96,6 +96,21 @@ func TestFirstWriteFencesTheMarkerOfAJobThatHasNotSeenIt(t *testing.T) {
 	require.Nil(t, first.readMarker())
 }
 
+func TestJobThatClaimsItsRangeAgainInALaterPassRemainsAWriter(t *testing.T) {
+	root := t.TempDir()
+	first, second := startRangeWriter(t, root, "a-1", "run1/"), startRangeWriter(t, root, "a-2", "run2/")
+	require.NoError(t, first.target.FinishJob(t.Context(), "a-1")) // The completion of pass 1 has begun.
+	first.publishTopology(2, "source")
+	require.NoError(t, first.startListing())
+	require.NoError(t, second.completeJob())
+	require.Nil(t, second.readMarker())
+	require.NoError(t, first.FinishJob(t.Context(), &wire.Pass{Number: 2}, &wire.FinishTask{}))
+	unfinished, err := receipt.ListUnfinished(t.Context(), first.target)
+	require.NoError(t, err)
+	require.Len(t, unfinished, 1)
+	requireReleasedRoot(t, first.target)
+}
+
 func TestRangeExcludesOverlappingJobsAndOtherClusters(t *testing.T) {
 	root := filepath.Join(t.TempDir(), "root")
 	owner := startRangeWriter(t, root, "a-1", "runs/1/")

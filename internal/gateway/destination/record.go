@@ -210,10 +210,7 @@ func (f *finisher) finishCompaction(ctx context.Context, table *receipt.Table) e
 // has completed the destination, or has not written to it, also if it cannot be decoded.
 func recordUnfinishedDelivery(ctx context.Context, target store.Store, owner *receipt.Owner) error {
 	if !owner.Directories.IsWholeRoot() { // The root's marker shows nothing about this owner.
-		_, err := target.ReadMetadata(ctx, buildFlag(owner, receipt.FlagWriting).FormatName())
-		if errors.Is(err, store.ErrNotFound) {
-			return nil
-		} else if err != nil {
+		if names, err := receipt.ListWritingFlags(ctx, target, owner.JobID); len(names) == 0 {
 			return err
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -35,7 +36,8 @@ const (
 
 var flagNamePattern = regexp.MustCompile(`^([a-z]+)-(\d{1,9})(?:-(\w+))?$`)
 
-// A RangeFlag is a file of a range claim. It is void unless Pass is that of the job's owner record.
+// A RangeFlag is a file of a range claim. It is void unless Pass is that of the job's owner record, except that
+// FlagWriting outlasts its pass, as the changes do.
 type RangeFlag struct {
 	JobID string
 	Kind  FlagKind
@@ -68,8 +70,18 @@ type RangeClaim struct {
 
 // HasFlag reports whether the claim has a flag of kind that is not void.
 func (c RangeClaim) HasFlag(kind FlagKind) bool {
-	return c.Owner != nil &&
-		slices.ContainsFunc(c.Flags, func(f RangeFlag) bool { return f.Kind == kind && f.Pass == c.Owner.Pass })
+	return c.Owner != nil && slices.ContainsFunc(c.Flags,
+		func(f RangeFlag) bool { return f.Kind == kind && (kind == FlagWriting || f.Pass == c.Owner.Pass) })
+}
+
+// ListWritingFlags returns the names of the flags of jobID with FlagWriting.
+func ListWritingFlags(ctx context.Context, destination store.Metadata, jobID string) (names []string, err error) {
+	isWriting := func(name string) bool { return strings.HasPrefix(path.Base(name), string(FlagWriting)+"-") }
+	err = listNames(destination, FormatRangeDirectory(jobID), isWriting)(ctx, func(name string) error {
+		names = append(names, name)
+		return nil
+	})
+	return names, err
 }
 
 // ListRangeFlags is ListRangeClaims without the owner records. It makes one listing.

@@ -11,11 +11,12 @@ import (
 // A job for some directories merges only the runs that started before its own and have no key of another owner. A job
 // that claims its range later sees this job's run, so its own runs follow the output.
 //
-// A pass writes a file for each segment, however few receipts that has. Each job therefore merges the passes of earlier
-// jobs that have up to basePassFileCount files, plus passFilesPerOwnFile for each of its own.
+// Its merge reads at most the base counts of files of passes and of merged runs, plus inputFilesPerOwnFile for each of the
+// job's own. Its time therefore does not depend on the size of the table.
 const (
-	basePassFileCount   = 512
-	passFilesPerOwnFile = 8
+	basePassFileCount    = 512
+	baseMergedFileCount  = 64
+	inputFilesPerOwnFile = 8
 )
 
 // NeedsRangeCompaction reports whether PlanRangeCompaction would return a plan if there were no other owner.
@@ -75,27 +76,27 @@ func (t *Table) listRunsBefore(jobID string) []run {
 	return slices.DeleteFunc(slices.Clone(t.runs[:end]), func(r run) bool { return r.parseStart() == ownStart })
 }
 
-// findFirstRangeInput returns the index from which jobID merges runs, or len(runs).
+// findFirstRangeInput returns the index from which jobID merges runs, or len(runs). A pass writes a file for each segment,
+// however few receipts that has, so passes of many files are merged at once.
 func (t *Table) findFirstRangeInput(runs []run, jobID string) int {
-	start := findFirstMergedRun(runs)
-	passAllowance := basePassFileCount + passFilesPerOwnFile*countFiles(t.selectJob(jobID).runs)
-	mergedAllowance := maxOptionalFileCount
-	first, passFileCount := len(runs), 0
+	allowance := inputFilesPerOwnFile * countFiles(t.selectJob(jobID).runs)
+	first, firstPass := len(runs), len(runs)
+	passFileCount, mergedFileCount := 0, 0
 	for index, r := range slices.Backward(runs) {
 		isPass := r.parseJobID() != mergedLabel
 		if isPass {
 			passFileCount += len(r.files)
 		} else {
-			mergedAllowance -= len(r.files)
+			mergedFileCount += len(r.files)
 		}
-		if passFileCount > passAllowance || mergedAllowance < 0 {
+		if passFileCount > basePassFileCount+allowance || mergedFileCount > baseMergedFileCount+allowance {
 			break
 		}
-		if isPass && passFileCount > maxOptionalFileCount {
-			first = index
+		if first = index; isPass && passFileCount > maxOptionalFileCount {
+			firstPass = index
 		}
 	}
-	return min(start, first)
+	return min(firstPass, first+findFirstMergedRun(runs[first:]))
 }
 
 // CountStableFiles is CountFiles without the remaining inputs of an interrupted merge, which a delayed request may still

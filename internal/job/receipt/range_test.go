@@ -180,16 +180,21 @@ func TestMergesOfConcurrentJobsChangeNoReceiptThatAnyJobSees(t *testing.T) {
 	require.Positive(t, mergeCount)
 }
 
-func TestRangeJobMergesTheSparseFilesOfAnEarlierPass(t *testing.T) {
+func TestRangeJobMergesTheFilesOfEarlierPassesUpToItsAllowance(t *testing.T) {
 	destination := fakestore.New()
-	writeKeyRange(t, destination, newFileID(1, 0), StateDelivered, 0, 300, 1)
-	own := newFileID(2, 0)
-	writeKeys(t, destination, own, "own/key")
-	table, err := OpenTable(t.Context(), destination)
-	require.NoError(t, err)
-	plan, err := table.PlanRangeCompaction(t.Context(), own.JobID, nil, 0)
-	require.NoError(t, err)
-	require.EqualValues(t, 300, plan.GetBlocks().GetInputFileCount())
+	for ordinal, fileCount := range []int{400, 200, 100} {
+		writeKeyRange(t, destination, newFileID(ordinal, 0), StateDelivered, 0, fileCount, 1)
+	}
+	own := newFileID(3, 0)
+	for ownFileCount, expectedCount := range map[int]int{1: 300, 30: 700} {
+		require.NoError(t, destination.DeleteMetadata(t.Context(), formatPassDirectory(own.JobID, own.Pass)))
+		writeKeyRange(t, destination, own, StateDelivered, 0, ownFileCount, 1)
+		table, err := OpenTable(t.Context(), destination)
+		require.NoError(t, err)
+		plan, err := table.PlanRangeCompaction(t.Context(), own.JobID, nil, 0)
+		require.NoError(t, err)
+		require.EqualValues(t, expectedCount, plan.GetBlocks().GetInputFileCount())
+	}
 }
 
 func TestUnfinishedDeliveryIsResolvedDirectoryByDirectory(t *testing.T) {

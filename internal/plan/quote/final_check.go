@@ -19,8 +19,8 @@ const (
 // These replace them in a job for some directories, which also looks at the other jobs' claims, and merges up to a few
 // hundred receipt files of earlier ones.
 const (
-	rangeFinishReadCount  = 704
-	rangeFinishWriteCount = 96
+	rangeFinishReadCount  = 768
+	rangeFinishWriteCount = 160
 )
 
 // CountClaimRequests returns those bounds for spec.
