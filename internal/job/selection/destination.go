@@ -109,11 +109,11 @@ func ValidateFilter(rules []*hopcopyv1.FilterRule) error {
 }
 
 // FindDestinationRange returns the job's directories without those that the filter of a destination excludes, whose
-// names its partner must not see. spec is valid.
+// names its partner must not see. A job that deletes the excluded copies needs those too. spec is valid.
 func FindDestinationRange(spec *hopcopyv1.JobSpec, destinationIndex int) Directories {
 	directories := GetDirectories(spec.GetSelection())
-	if directories.IsWholeRoot() {
-		return nil
+	if directories.IsWholeRoot() || spec.GetSelection().GetDeleteExcluded() {
+		return directories
 	}
 	matcher, err := CompileDestination(spec.GetDestinations()[destinationIndex])
 	return slices.DeleteFunc(slices.Clone(directories),
