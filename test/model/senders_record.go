@@ -70,7 +70,13 @@ func (w *world) checkSendersRecord(ended endedJob) {
 				w.coverage.addCase("history " + string(row.Change.GetStatus()))
 				isCheckable := row.Change == record.Deleted || row.Change.IsDelivery() && row.Checksum != checksum.Digest{}
 				if isCheckable && !w.objectChanges[objectChange{"", changed, w.getRowContent(row)}] {
-					w.model.AddViolation("false history", "%s is %s with content %q", changed, row.Change.GetStatus(), w.getRowContent(row))
+					w.model.AddViolation(
+						"false history",
+						"%s is %s with content %q",
+						changed,
+						row.Change.GetStatus(),
+						w.getRowContent(row),
+					)
 				}
 			}
 		}

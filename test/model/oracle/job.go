@@ -187,7 +187,9 @@ func (t *target) recordPossibleListing() {
 }
 
 // isExcluded reports whether the job deletes the copy because it does not select the key.
-func (t *target) isExcluded() bool { return t.job.DeletesExcluded && t.job.ownsKey(t.key) && !t.isSelected() }
+func (t *target) isExcluded() bool {
+	return t.job.DeletesExcluded && t.job.ownsKey(t.key) && !t.isSelected()
+}
 
 // mayBeRemoved reports whether a listing may treat the key as one that the source lacks.
 func (t *target) mayBeRemoved() bool { return t.isExcluded() || t.wasAbsentAtSource() }
