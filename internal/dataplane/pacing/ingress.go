@@ -21,7 +21,9 @@ const (
 	// A full ingress allows ingressProbeGain for one round, and keeps the higher rate if half of that gain arrives.
 	ingressRound     = time.Second
 	ingressProbeGain = 0.08
-	ingressHoldCount = 8
+	// A probe of a full ingress loses packets, so each one that fails doubles the rounds until the next.
+	minIngressHoldCount = 8
+	maxIngressHoldCount = 128
 )
 
 // An Ingress divides a VM's ingress among its senders. Each of them paces its own link, but together they would
@@ -32,7 +34,7 @@ type Ingress struct {
 	roundBytes                       units.Bytes
 	roundTime                        time.Duration
 	isProbing                        bool
-	remainingHoldCount               int
+	holdCount, remainingHoldCount    int
 }
 
 // A Sender is one peer of an Ingress.
@@ -87,9 +89,10 @@ func (i *Ingress) finishRound() {
 	i.roundBytes, i.roundTime = 0, 0
 	switch {
 	case i.isProbing && rate >= (1+ingressProbeGain/2)*capacity:
-		i.foundCapacity = rate
+		i.foundCapacity, i.holdCount = rate, 0
 	case i.isProbing:
-		i.isProbing, i.remainingHoldCount = false, ingressHoldCount
+		i.holdCount = min(max(2*i.holdCount, minIngressHoldCount), maxIngressHoldCount)
+		i.isProbing, i.remainingHoldCount = false, i.holdCount
 		i.foundCapacity = min(i.foundCapacity, ingressShare*rate)
 	default:
 		i.remainingHoldCount--

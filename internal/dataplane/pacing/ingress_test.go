@@ -45,6 +45,22 @@ func TestIngressFindsACapacityAboveItsEstimate(t *testing.T) {
 		simulateSenders(&ingress, []*Sender{{}, {}}, []float64{1, 1}, 20*time.Second), 0.025)
 }
 
+func TestFullIngressIsRarelyOverloadedAndStillFindsNewCapacity(t *testing.T) {
+	var ingress Ingress
+	ingress.SetCapacity(testCapacity)
+	senders, demands := []*Sender{{}, {}}, []float64{1, 1}
+	var overloadTime time.Duration
+	for range time.Hour / IngressInterval {
+		if rates := simulateSenders(&ingress, senders, demands, IngressInterval); rates[0]+rates[1] > 1 {
+			overloadTime += IngressInterval
+		}
+	}
+	require.Less(t, overloadTime, time.Hour/100)
+
+	ingress.estimatedCapacity, ingress.foundCapacity = ingress.estimatedCapacity/2, 0 // As if the capacity had doubled.
+	require.InDeltaSlice(t, []float64{0.5, 0.5}, simulateSenders(&ingress, senders, demands, 150*time.Second), 0.025)
+}
+
 func TestIngressWithoutAnEstimateSetsNoLimit(t *testing.T) {
 	sender := &Sender{ReceivedBytes: units.MiB}
 	new(Ingress).DivideCapacity([]*Sender{sender}, IngressInterval)
