@@ -54,14 +54,37 @@ The least loss among peers misses a full link, because 8 peers of a 280 Mbit/s l
 - That a backlogged link below its rate lacks connections. On 252 machines, relays that lacked CPU time went from 60 to 300 descriptors, and the job from 92% to 76%.
   A link now widens only while it waits for TCP.
 
-## Question for many machines
+## Retransmissions of the main job
 
-Which of the suspects below causes the main job's retransmissions? One machine's emulator has no shared ingress queue that drops packets. The smallest cluster
-that showed them is the `main` profile's, whose destinations have 30 senders each.
+Its fleet retransmitted 0.75% of its bytes, where the release had 0.1-0.3%, on the links into the full destinations. The suspects were the 10% by which the limits of
+40 senders add up to more than the ingress, its probe, and the 25 ms that a late sender makes up. One machine's emulator has no shared queue that drops packets, so the
+question needed the `main` profile's 60 machines. Each run was stopped after 70 s, so no copy was complete; the bucket server reported no corrupt object.
+
+| One change, one run | Retransmitted: all links; into West, East once steady | Steady Gbps at West |
+|---|---|---|
+| None | 0.45%; 0.26, 1.19 | 7.22 |
+| **No probe** | **0.28%; 0.07, 0.55** | 7.28 |
+| 10 ms of lateness | 0.43%; 0.48, 0.70 | 7.55 |
+| 2% room to grow per sender instead of 10% | 0.37%; 0.03, 1.14 | 7.28 |
+| Limits fall in proportion to the excess of arrivals over the capacity | 0.65%; 0.46, 1.04 | 7.49 |
+| No probe, and limits add up to at most 1.02 times the capacity | 0.09%; 0.01, 0.07 | 7.24 |
+| No probe, 93% instead of 96.5% of the ingress, and at most 1.04 times that | 0.12%; 0.01, 0.08 | 7.16 |
+
+One host withheld 32-46% of an East gateway's cores in the first five runs, which probably explains that column. A run without any limits failed to start.
+The two candidates then alternated with the unchanged code. The counters of one machine in each of four regions are missing from all nine runs.
+
+| Three runs each | Retransmitted | Steady Gbps, mean of both destinations |
+|---|---|---|
+| A probe every ninth second | 0.54, 0.50, 0.34% | 7.58, 7.62, 7.58 |
+| **Each failed probe doubles the interval, up to 128 s** | **0.18, 0.17, 0.47%** | **7.56, 7.60, 7.49** |
+| That, and limits add up to at most 1.06 times the capacity | 0.12, 0.20, 0.12% | 7.21, 7.34, 7.16 |
+
+In the run with 0.47%, a host withheld 37% of a West gateway's cores. A run of 70 s still has four probes, and a long job one in 129 s.
+The bound on the sum costs 4% of the rate, because a sender uses only about 92% of its limit, and saves about 0.1% of the bytes. It is the commit "pacing: bound the sum of the limits of an ingress", which the next one reverts.
+Feedback on the arrivals was a wrong guess. They cannot exceed the real capacity, so they show at most 3.6% of any overload.
 
 ## What stands in the way
 
-The main job's fleet still retransmits 0.75% of its bytes, where the release had 0.1-0.3%, and pays for them. The cause is not the tolerance, and is not known.
-The losses were on the links into the full destinations. The suspects are the 10% by which the limits of 30 senders may add up to more than the ingress, its probe, and the 25 ms that a late sender makes up.
+A receiver whose host pauses it loses what arrives meanwhile, whatever the limits.
 
 On large fleets, the relays' single core. At 86%, the gateway takes 14% of it, the kernel and the tunnel 51%, and the host withholds 17%.

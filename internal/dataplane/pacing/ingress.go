@@ -82,14 +82,6 @@ func (i *Ingress) DivideCapacity(senders []*Sender, elapsed time.Duration) {
 			s.Limit = max(s.Limit, s.rate+spareRate)
 		}
 	}
-	const maxBooking = 1.06
-	var bookedRate float64
-	for _, s := range senders {
-		bookedRate += s.Limit
-	}
-	for _, s := range senders {
-		s.Limit *= min(1, maxBooking*capacity/bookedRate)
-	}
 }
 
 func (i *Ingress) finishRound() {
