@@ -24,6 +24,7 @@ type Route struct {
 
 // Job is the output of "hopcopy cp" and "hopcopy job status".
 type Job struct {
+	Directories     []string      `json:"directories"`
 	ID              string        `json:"id"`
 	State           string        `json:"state"`
 	Reason          string        `json:"reason"`
@@ -113,6 +114,7 @@ type Node struct {
 
 // Invoice is the output of "hopcopy cluster invoice".
 type Invoice struct {
+	VMCount   int           `json:"vm_count"`
 	TotalUSD  float64       `json:"total_usd"`
 	EgressUSD float64       `json:"egress_usd"`
 	VMUSD     float64       `json:"vm_usd"`
