@@ -19,7 +19,7 @@ linters:
       rules:
         # The layers of docs/architecture.md. Each rule denies one layer to all packages below it.
         cli:
-          files: ["**/internal/{localcloud,rentedcluster,client,coordinator,provision,gateway,dataplane,job,plan,store,pki,wire,base}/**", "!$test"]
+          files: ["**/internal/{watch,localcloud,rentedcluster,client,coordinator,provision,gateway,dataplane,job,plan,store,pki,wire,base}/**", "!$test"]
           deny: [pkg: github.com/hopcopy/hopcopy/internal/cli$, pkg: github.com/hopcopy/hopcopy/internal/cli/]
         localcloud:
           files: ["**/internal/{client,coordinator,provision,gateway,dataplane,job,plan,store,pki,wire,base}/**", "!$test"]

@@ -18,8 +18,8 @@ import (
 const timedRunCount = 3
 
 var (
-	config   week.Config
-	workload week.Workload
+	config    week.Config
+	workload  week.Workload
 	isVerbose bool
 
 	meanMegabytes = flag.Float64("megabytes", 5, "mean size of a run")
@@ -82,9 +82,18 @@ func runWeek(ctx context.Context, site *week.Site) error {
 	}
 	for _, arrival := range report.Arrivals {
 		if job := arrival.Job; isVerbose && arrival.Latency > arrival.Bound {
-			fmt.Printf("%s: %v after %.2f s, bound %.2f s; %s has %v and took %.2f s, quoted %.2f s on %v\n", arrival.Run, arrival.Size,
-				arrival.Latency.Seconds(), arrival.Bound.Seconds(), job.ID, job.Directories, job.ElapsedSeconds,
-				job.AdmittedPlan.DurationSeconds, job.AdmittedPlan.VMs)
+			fmt.Printf(
+				"%s: %v after %.2f s, bound %.2f s; %s has %v and took %.2f s, quoted %.2f s on %v\n",
+				arrival.Run,
+				arrival.Size,
+				arrival.Latency.Seconds(),
+				arrival.Bound.Seconds(),
+				job.ID,
+				job.Directories,
+				job.ElapsedSeconds,
+				job.AdmittedPlan.DurationSeconds,
+				job.AdmittedPlan.VMs,
+			)
 			for _, event := range job.Events {
 				fmt.Println("  ", event.Time, event.Message)
 			}

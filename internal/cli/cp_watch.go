@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/cli/report"
 	"github.com/hopcopy/hopcopy/internal/job/delivered"
 	"github.com/hopcopy/hopcopy/internal/job/remote"
@@ -82,6 +84,7 @@ func (o *globalOptions) runWatch(command *cobra.Command, spec *hopcopyv1.JobSpec
 	if o.order.Spec = spec; o.rented != nil && o.needsConfirmation(command) {
 		return wrapExitCode(exitUsage, errors.New("--watch rents VMs without asking; confirm that with --yes"))
 	}
+	go warnOfEdits(command, flags.interval, config.Log)
 	// One partner's store must not keep the others waiting. The gateways of each job repeat the checks.
 	if err := o.checkStoresWithinCap(command, spec); err != nil {
 		config.Log("Warning: %v", err)
@@ -122,4 +125,17 @@ func (o *globalOptions) runWatch(command *cobra.Command, spec *hopcopyv1.JobSpec
 	// This session keeps a temporary cluster running between the jobs.
 	isOwnJob := func(job *hopcopyv1.Job) bool { return delivered.IsWatchJob(job, spec) }
 	return o.runWithConnection(command, localcloud.PurposeRunJobs, isOwnJob, run)
+}
+
+// warnOfEdits logs each change of the delivery file until the command ends. The watch does not apply it, because a
+// file that is being edited may hold a filter that would disclose keys.
+func warnOfEdits(command *cobra.Command, interval time.Duration, log func(format string, arguments ...any)) {
+	path := command.Flags().Lookup("delivery").Value.String()
+	previous, err := os.Stat(path)
+	for err == nil && previous.Mode().IsRegular() && concurrent.Sleep(command.Context(), interval) == nil {
+		if current, err := os.Stat(path); err == nil && !current.ModTime().Equal(previous.ModTime()) {
+			log("Warning: %s has changed; the old partners and filters apply until the watch is restarted", path)
+			previous = current
+		}
+	}
 }

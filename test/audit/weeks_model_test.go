@@ -37,7 +37,7 @@ const (
 	authorPartner
 )
 
-// destinationModel predicts the files of a destination directory from docs/weekly-runs.md and docs/selection.md.
+// destinationModel predicts the files of a destination directory from docs/deliveries.md and docs/selection.md.
 type destinationModel struct {
 	*directoryScanner
 	t       *testing.T
