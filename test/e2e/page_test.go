@@ -273,7 +273,8 @@ func TestPageShowsTheLaggingDestinationOnTheFirstScreenOfAPhone(t *testing.T) {
 		evaluateScript[bool](b, `document.getElementById("behind").getBoundingClientRect().bottom < innerHeight`),
 	)
 	require.True(t, evaluateScript[bool](b, `document.documentElement.scrollWidth <= innerWidth`))
+	b.waitForText("#waiting", destinationRegions[1])
 	f.changeRegionLinks(destinationRegions[1], "--heal")
 	b.waitForText("#jobs", "done")
-	require.Equal(t, []string{""}, b.listTexts("#behind"))
+	require.Equal(t, []string{"", ""}, b.listTexts("#behind, #waiting"))
 }

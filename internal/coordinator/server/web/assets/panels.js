@@ -9,14 +9,26 @@ import {
 import { drawRouteGraph } from "./graph.js";
 import { createBadge, createProgressBar, createStateBadge, createTitleRow, describeSubmission } from "./widgets.js";
 
+const MAX_LISTED_DIRECTORIES = 10;
+
 // Events of other kinds are warnings. Warnings and failures are marked on the charts.
 const EVENT_TONES = {
-  submitted: "planned", planned: "running", resumed: "running", done: "done",
+  submitted: "planned", planned: "running", resumed: "running", continued: "running", done: "done",
   gateway_lost: "failed", link_unreachable: "failed", failed: "failed", refused: "failed",
 };
 
 function getEventTone(event) {
   return EVENT_TONES[event.kind] ?? "warning";
+}
+
+function describeWait({ reason, nextProbeTime, pauseTime }) {
+  return [reason, nextProbeTime && `next probe at ${formatTime(nextProbeTime)}`, pauseTime && `pauses at ${formatTime(pauseTime)}`]
+    .filter(Boolean).join(" · ");
+}
+
+function describeDirectories(directories = []) {
+  const omittedCount = directories.length - MAX_LISTED_DIRECTORIES;
+  return directories.slice(0, MAX_LISTED_DIRECTORIES).join(", ") + (omittedCount > 0 ? ` and ${formatCount(omittedCount)} more` : "");
 }
 
 function renderHeading({ job }) {
@@ -25,6 +37,8 @@ function renderHeading({ job }) {
   const setNotice = (id, label, text) => setContent(id, ...(text ? [createElement("strong", {}, label), escapeText(text)] : []));
   const { bottleneck = "", secondsSavedByHigherCap: savedSeconds } = job.diagnosis ?? {};
   const saving = savedSeconds >= 1 ? `; another $100 would save ${formatDuration(savedSeconds)}` : "";
+  setNotice("waiting", "Waiting", job.wait && describeWait(job.wait));
+  setNotice("directories", "Directories", describeDirectories(job.spec.selection?.directories));
   setNotice("behind", "Behind", describeLaggingDestination(job));
   setNotice("bottleneck", "Bottleneck", bottleneck + saving);
   setNotice("reason", "Reason", job.reason);
