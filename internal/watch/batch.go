@@ -57,6 +57,12 @@ type batch struct {
 
 func (b *batch) isDue() bool { return !b.isRunning && !time.Now().Before(b.dueTime) }
 
+// isWaitingOutOutage reports whether the job may stay active for hours without using the VMs that other jobs need.
+func (b *batch) isWaitingOutOutage() bool {
+	wait := b.job.GetWait()
+	return wait != nil && wait.GetCause() != hopcopyv1.WaitCause_WAIT_CAUSE_OTHER_JOBS
+}
+
 // computeRequiredBudget returns what a stop for money has shown the batch to need.
 func (b *batch) computeRequiredBudget() units.Money {
 	if b.job.GetStopCause() == "monthly_budget" {

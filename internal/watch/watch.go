@@ -209,7 +209,7 @@ func (w *watcher) listCoveredMasks() coverage {
 func (w *watcher) startDueBatches(ctx context.Context) {
 	backlogCount := 0
 	for _, b := range w.batches {
-		if b.isRunning && b.isBacklog {
+		if b.isRunning && b.isBacklog && !b.isWaitingOutOutage() {
 			backlogCount++
 		}
 	}

@@ -96,7 +96,11 @@ func TestFailingRunHoldsUpNoOtherRunOrPartner(t *testing.T) {
 	require.NoFileExists(t, filepath.Join(f.destinations[1], "a/done"))
 	require.NoError(t, os.Remove(foreignPath))
 	f.waitForRun("a", 1)
-	require.Regexp(t, `has not delivered "a/" to seoul, which is retried in .*"a/reads"`, f.stopWatch(watch).Stderr)
+	require.Regexp(
+		t,
+		`has not delivered "a/" to seoul, which is retried in .*"a/reads": partner seoul has`,
+		f.stopWatch(watch).Stderr,
+	)
 	for _, destination := range f.destinations {
 		require.Zero(t, f.cli.RunCommand(f.ctx, "verify", destination).ExitCode, destination)
 	}

@@ -3,6 +3,7 @@ package hopcopyv1
 import (
 	"slices"
 	"strconv"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 )
@@ -18,6 +19,16 @@ func (x *JobSpec) FormatDestination(index int) string {
 		return "partner " + destinations[index].GetPartner()
 	}
 	return "destination " + strconv.Itoa(index+1)
+}
+
+// FormatDestinations is FormatDestination for several, such as "destinations 1, 3" or "partners ghent, seoul".
+func (x *JobSpec) FormatDestinations(indexes ...int) string {
+	var noun string
+	names := make([]string, len(indexes))
+	for i, index := range indexes {
+		noun, names[i], _ = strings.Cut(x.FormatDestination(index), " ")
+	}
+	return noun + "s " + strings.Join(names, ", ")
 }
 
 // ComputeFullMask returns the destination mask that selects all destinations.

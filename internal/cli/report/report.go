@@ -411,7 +411,7 @@ func (d destination) buildResult(entry *manifest.Entry, stored *receipt.Receipt)
 	case entry.Role == manifest.RoleAbsent:
 		result.Cause = decided.DescribeKeptCopy()
 	case result.Status == StatusFailed:
-		result.Cause = decided.DescribeFailure(d.index)
+		result.Cause = decided.DescribeFailure(d.job.GetSpec(), d.index)
 	case isProved, result.Status == StatusDeferred, result.Status == StatusPending && !d.hasWrittenAllReceipts():
 	default:
 		result.Status = StatusUnproven

@@ -65,11 +65,11 @@ func TestArchivedObjectFailsOnlyWhereItIsMissing(t *testing.T) {
 
 	entries := f.listJob()
 	require.Equal(t, []string{"delivered", "new"}, getKeys(entries))
-	require.Contains(t, entries[0].DescribeFailures(0b01), "archived")
+	require.Contains(t, entries[0].DescribeFailures(nil, 0b01), "archived")
 	require.EqualValues(t, 0b01, entries[0].GetMask(decision.Fail))
 	require.EqualValues(t, 0b10, entries[0].GetMask(decision.Keep))
 	require.EqualValues(t, 0b11, entries[1].GetMask(decision.Fail))
-	require.Contains(t, entries[1].DescribeFailures(0b11), "archived")
+	require.Contains(t, entries[1].DescribeFailures(nil, 0b11), "archived")
 }
 
 func TestArchivedObjectFailsOnlyWhereItsCopyMustBeCompared(t *testing.T) {
@@ -84,5 +84,5 @@ func TestArchivedObjectFailsOnlyWhereItsCopyMustBeCompared(t *testing.T) {
 	require.Equal(t, []string{"delivered"}, getKeys(entries))
 	require.EqualValues(t, 0b01, entries[0].GetMask(decision.Fail))
 	require.EqualValues(t, 0b10, entries[0].GetMask(decision.Keep))
-	require.Contains(t, entries[0].DescribeFailures(0b01), "archived")
+	require.Contains(t, entries[0].DescribeFailures(nil, 0b01), "archived")
 }

@@ -74,7 +74,7 @@ func TestDefaultReplacesOnlyUnmodifiedCopiesFromItsSource(t *testing.T) {
 	for i, reason := range []decision.Reason{decision.ForeignObject, decision.ModifiedCopy} {
 		require.EqualValues(t, 0b01, entries[i].GetMask(decision.Fail))
 		require.Equal(t, reason, entries[i].Decisions[0].Reason)
-		require.Contains(t, entries[i].DescribeFailures(0b01), "--existing replace")
+		require.Contains(t, entries[i].DescribeFailures(nil, 0b01), "--existing replace")
 	}
 }
 

@@ -90,7 +90,7 @@ func (c *Config) writeSegments(outputs pipeline.Stream[manifest.Output], buffers
 			for i := 0; len(stored.failures) < failureCount; i++ {
 				entry := &output.Entries[i]
 				if mask := entry.GetMask(decision.Fail); mask != 0 {
-					failure := &hopcopyv1.ObjectFailure{Key: []byte(entry.Key), Cause: entry.DescribeFailures(mask)}
+					failure := &hopcopyv1.ObjectFailure{Key: []byte(entry.Key), Cause: entry.DescribeFailures(c.spec, mask)}
 					stored.failures = append(stored.failures, failure)
 				}
 			}

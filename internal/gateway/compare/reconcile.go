@@ -22,6 +22,7 @@ import (
 // Reconciler asks the destinations what they hold, and decides on each entry again. It is safe for concurrent use, and
 // bounds the hashing memory of all its calls together.
 type Reconciler struct {
+	spec         *hopcopyv1.JobSpec
 	hasher       *hasher
 	destinations []Destination
 	layout       manifest.Layout
@@ -39,7 +40,7 @@ func NewReconciler(spec *hopcopyv1.JobSpec, source store.Store, destinations []D
 ) *Reconciler {
 	r := &Reconciler{
 		hasher: newHasher(source, hashMemory), destinations: destinations, layout: layout,
-		options: decision.NewOptions(spec.GetSelection()),
+		spec: spec, options: decision.NewOptions(spec.GetSelection()),
 	}
 	for index, location := range spec.GetDestinations() {
 		if _, isDirectory := storeurl.GetDirectory(location.GetUrl()); isDirectory {

@@ -120,7 +120,7 @@ func TestReadErrorDuringHashingNeverAdoptsAnObject(t *testing.T) {
 		&store.ObjectError{Key: keys[1], Err: fs.ErrPermission})
 	entries := f.listJob()
 	require.EqualValues(t, 0b01, entries[0].GetMask(decision.Fail))
-	require.Equal(t, store.ErrChanged.Error(), entries[0].DescribeFailures(0b01))
+	require.Equal(t, store.ErrChanged.Error(), entries[0].DescribeFailures(nil, 0b01))
 	require.EqualValues(t, 0b01, entries[1].GetMask(decision.Fail))
 	require.Equal(t, decision.UnreadableCopy, entries[1].Decisions[0].Reason)
 	for _, entry := range entries {
@@ -142,7 +142,7 @@ func TestReconcileFailsAVersionWithTwoChecksums(t *testing.T) {
 	f.destinations[1].PutObject("key", "y")
 	f.reconcileEntries(entries)
 	require.EqualValues(t, 0b10, entries[0].GetMask(decision.Fail))
-	require.Equal(t, store.ErrChanged.Error(), entries[0].DescribeFailures(0b10))
+	require.Equal(t, store.ErrChanged.Error(), entries[0].DescribeFailures(nil, 0b10))
 	require.Equal(t, checksum.HashObject([]byte("x")), entries[0].Checksum, "the checksum of the adopted copy")
 }
 

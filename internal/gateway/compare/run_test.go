@@ -87,7 +87,7 @@ func TestFailedKeysAreAllStoredButFewAreReported(t *testing.T) {
 	}
 	for _, entry := range f.listJob() {
 		require.EqualValues(t, 0b11, entry.GetMask(decision.Fail))
-		require.Contains(t, entry.DescribeFailures(0b11), "permission denied")
+		require.Contains(t, entry.DescribeFailures(nil, 0b11), "permission denied")
 	}
 	var failedCount, reportedCount int64
 	for _, batch := range f.batches {

@@ -29,7 +29,7 @@ func (r *Reconciler) CheckSiblings(
 	}
 	for i := 0; i < len(checked) && err == nil; i++ {
 		if mask := masks[i] & checked[i].GetMask(decision.Fail); mask != 0 {
-			fail(i, mask, checked[i].DescribeFailures(mask))
+			fail(i, mask, checked[i].DescribeFailures(r.spec, mask))
 		}
 		for destinationIndex, reply := range replies {
 			if cause := reply[i].GetFailure(); cause != "" {

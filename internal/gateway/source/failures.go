@@ -16,7 +16,7 @@ const maxReportedFailureCount = 8
 
 // reportFailures describes the failures since the listing in result, and returns the entries to store.
 // No operation may be open.
-func (t *tracker) reportFailures(result *wire.TaskResult) (failed []manifest.Entry) {
+func (t *tracker) reportFailures(spec *hopcopyv1.JobSpec, result *wire.TaskResult) (failed []manifest.Entry) {
 	if t.differingKey != "" {
 		result.DifferingKey = []byte(t.differingKey)
 	}
@@ -29,7 +29,7 @@ func (t *tracker) reportFailures(result *wire.TaskResult) (failed []manifest.Ent
 		}
 		result.UnaffectedMask &^= t.computeAffectedMask(entryIndex)
 		result.HasTakenName = result.HasTakenName || entry.HasReason(decision.NameTaken)
-		cause := entry.DescribeFailures(failedMask)
+		cause := entry.DescribeFailures(spec, failedMask)
 		if entry.Role == manifest.RoleRange { // The object's completion segment records it.
 			result.RangeFailure = cause
 			continue

@@ -46,7 +46,7 @@ func (t *Transfer) recordResult(taskCtx context.Context) (*wire.TaskResult, erro
 	encoders.Wait()
 	result.ObjectsWithoutProviderChecksum = t.sender.countUncheckedObjects()
 	result.Unchanged = t.hashing.countUnchanged(t.tracker)
-	failed := t.tracker.reportFailures(result)
+	failed := t.tracker.reportFailures(t.source.config.Assignment.GetSpec(), result)
 	writeFailures := func(ctx context.Context) error {
 		return manifest.WriteFailures(ctx, t.stores.work, t.source.config.JobID, t.token.GetPass().GetNumber(), t.task,
 			failed)

@@ -65,7 +65,8 @@ func (t *Transfer) withdrawSiblings(ctx context.Context, needsFailure bool) erro
 		for i, group := range groups {
 			for _, entryIndex := range slices.Backward(group.entryIndexes) {
 				if entry := &t.tracker.entries[entryIndex]; entry.Decisions[index].Action == decision.Fail {
-					failure := decision.Decision{Action: decision.Fail, Cause: entry.DescribeFailures(1 << index)}
+					cause := entry.DescribeFailures(t.source.config.Assignment.GetSpec(), 1<<index)
+					failure := decision.Decision{Action: decision.Fail, Cause: cause}
 					entries[i], hasFailure = manifest.BuildKeyEntry(entry.Key, manifest.RoleWhole, failure), true
 				}
 			}

@@ -200,7 +200,7 @@ var invariants = []invariant{
 	{
 		"a key that cannot be read fails",
 		func(o outcome) bool { return o.Source == SourceUnreadable || o.Source == SourceVanished },
-		func(o outcome) bool { return o.decided.Action == Fail && o.decided.DescribeFailure(0) != "" },
+		func(o outcome) bool { return o.decided.Action == Fail && o.decided.DescribeFailure(nil, 0) != "" },
 	},
 	{
 		"a listed key has an outcome, and is not retired",
@@ -366,6 +366,6 @@ func TestFailureOfOtherContentNamesItsCauseAndTheOptionThatReplacesIt(t *testing
 	} {
 		facts.Content = ContentDifferent
 		require.Regexp(t, "^destination 2 has .*"+expected+".*--existing replace$",
-			Decide(facts, Options{}).DescribeFailure(1))
+			Decide(facts, Options{}).DescribeFailure(nil, 1))
 	}
 }

@@ -1,9 +1,7 @@
 package decision
 
 import (
-	"strconv"
-	"strings"
-
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
@@ -172,18 +170,14 @@ type Decision struct {
 // HasOtherContent reports whether the destination holds an object that differs from the source's.
 func (d Decision) HasOtherContent() bool { return d.Version != "" && !Recording.Contains(d.Action) }
 
-// DescribeFailure returns why the key fails at the destinations with destinationIndexes.
-func (d Decision) DescribeFailure(destinationIndexes ...int) string {
+// DescribeFailure returns why the key fails at the destinations with destinationIndexes. spec may be nil.
+func (d Decision) DescribeFailure(spec *hopcopyv1.JobSpec, destinationIndexes ...int) string {
 	if d.Cause != "" {
 		return d.Cause
 	}
-	numbers := make([]string, len(destinationIndexes))
-	for i, index := range destinationIndexes {
-		numbers[i] = strconv.Itoa(index + 1)
-	}
-	subject := "destinations " + strings.Join(numbers, ", ") + " have "
-	if len(numbers) == 1 {
-		subject = "destination " + numbers[0] + " has "
+	subject := spec.FormatDestinations(destinationIndexes...) + " have "
+	if len(destinationIndexes) == 1 {
+		subject = spec.FormatDestination(destinationIndexes[0]) + " has "
 	}
 	object := "an object that no job from this source wrote or verified"
 	switch d.Reason {

@@ -102,7 +102,7 @@ func TestFailureMessageMatchesItsReason(t *testing.T) {
 		OutdatedCopy: "^destinations 1, 3 have other content under this key$",
 		OtherContent: "^destinations 1, 3 have other content under this key$",
 	} {
-		require.Regexp(t, expected, Decision{Action: Fail, Reason: reason}.DescribeFailure(0, 2))
+		require.Regexp(t, expected, Decision{Action: Fail, Reason: reason}.DescribeFailure(nil, 0, 2))
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/bitmask"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
 )
@@ -30,7 +31,7 @@ func (e *Entry) FailDestinations(mask uint32, reason decision.Reason, cause stri
 }
 
 // DescribeFailures returns why the entry has failed at the destinations of mask, which is not empty.
-func (e *Entry) DescribeFailures(mask uint32) string {
+func (e *Entry) DescribeFailures(spec *hopcopyv1.JobSpec, mask uint32) string {
 	var causes []string
 	for mask != 0 {
 		first := e.Decisions[bits.TrailingZeros32(mask)]
@@ -40,7 +41,7 @@ func (e *Entry) DescribeFailures(mask uint32) string {
 				indexes, mask = append(indexes, index), mask&^(1<<index)
 			}
 		}
-		causes = append(causes, first.DescribeFailure(indexes...))
+		causes = append(causes, first.DescribeFailure(spec, indexes...))
 	}
 	return JoinCauses(causes)
 }

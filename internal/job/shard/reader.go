@@ -104,7 +104,7 @@ func mergeFailures(entries, failed []manifest.Entry, ignoredMask uint32) {
 		if entry := &entries[i]; entry.Key == failed[0].Key && entry.Role != manifest.RoleAbsent {
 			mask := failed[0].GetMask(decision.Fail) & entry.SelectMask(decision.Working) &^ ignoredMask
 			for index := range bitmask.IterateIndexes(mask) {
-				entry.FailDestinations(1<<index, decision.TransferFailure, failed[0].Decisions[index].DescribeFailure(index))
+				entry.FailDestinations(1<<index, decision.TransferFailure, failed[0].Decisions[index].DescribeFailure(nil, index))
 			}
 			failed = failed[1:]
 		}
