@@ -81,6 +81,9 @@ func parseCopy(arguments []string) (*Copy, error) {
 	if c.DeletesExcluded && !c.Deletes {
 		return nil, errors.New("--delete-excluded needs --delete")
 	}
+	if c.IsCompleteOnly && !c.PublishesLast {
+		return nil, errors.New("--complete-only needs --publish-last")
+	}
 	var roots []Path
 	for _, argument := range flags.Args() {
 		root, err := parsePath(argument)
