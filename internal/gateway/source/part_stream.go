@@ -192,11 +192,11 @@ func (p *partStream) recordRead(index int, providerCRC checksum.CRC) error {
 	u.sender.tracker.mutex.Lock()
 	digest := checksum.CombineRanges(slices.Clone(p.digests))
 	u.sender.tracker.mutex.Unlock()
-	if providerCRC.Algorithm != nil {
-		total := checksum.CRC{Algorithm: providerCRC.Algorithm}
-		for index := range p.digests {
-			total.AppendRange(p.providerCRCs[index].Value, min(p.rangeSize, p.length-units.Bytes(index)*p.rangeSize))
-		}
+	total := checksum.CRC{Algorithm: providerCRC.Algorithm}
+	for index := 0; index < len(p.digests) && total.Algorithm != nil; index++ {
+		total.AppendRange(p.providerCRCs[index].Value, min(p.rangeSize, p.length-units.Bytes(index)*p.rangeSize))
+	}
+	if u.check != nil {
 		u.check.RecordPart(p.offset, digest, total)
 	}
 	return u.sender.tracker.pinDigest(p.pinned, digest)

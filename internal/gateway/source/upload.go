@@ -31,7 +31,7 @@ type upload struct {
 	openCounts []atomic.Int64
 	// digests holds the pinned digest of each part in the round's range, or zero if the part has not been read.
 	digests []checksum.Digest
-	// check is nil unless the source is a bucket.
+	// check is nil unless the source is a store.BlockReader.
 	check *rangecheck.Check
 	// attributes is set before the completion, if a directory needs the modification time in them.
 	attributes atomic.Pointer[store.Attributes]
@@ -51,7 +51,7 @@ func (s *chunkSender) startUpload(ctx, dispatchCtx context.Context, entryIndex i
 		openCounts: make([]atomic.Int64, len(s.source.destinations)),
 		digests:    make([]checksum.Digest, (length+partSize-1)/partSize),
 	}
-	if source, hasChecksums := s.stores.source.(rangecheck.Source); hasChecksums {
+	if source, isSupported := s.stores.source.(store.BlockReader); isSupported {
 		directory := manifest.FormatJobDirectory(s.source.config.JobID) + "/ranges"
 		u.check = rangecheck.New(ctx, source, u.Upload, s.stores.work, directory)
 	}
@@ -105,7 +105,7 @@ func (u *upload) planPart(ctx context.Context, offset units.Bytes, mask uint32, 
 	readPart := func(ctx context.Context, builder *chunk.Builder) (chunk.Body, []int) {
 		part := u.describePart(offset, plan.contentSize)
 		providerCRC, err := u.readPart(ctx, builder, part, pinned)
-		if providerCRC.Algorithm != nil {
+		if err == nil && u.check != nil {
 			u.check.RecordPart(offset, part.Digest, providerCRC)
 		}
 		if err != nil {
@@ -193,10 +193,6 @@ func (u *upload) addOpenCounts(ctx context.Context, mask uint32, delta int64) {
 }
 
 // recordCompletion accepts the object that a destination has published only if it has the right checksum.
-//
-// The store combines the digests that source gateways computed and sealed with the parts, and against which
-// it verified their content. The result is therefore the source's checksum even if this gateway read no part.
-// It must also agree with this gateway's own digests, if it has all of them, and with the other destinations.
 func (u *upload) recordCompletion(destination *destinationClient, result completion) {
 	tracker := u.sender.tracker
 	if result.err == nil && tracker.pinDigest(&tracker.entries[u.entryIndex].Checksum, result.digest) != nil {
@@ -211,17 +207,17 @@ func (u *upload) recordCompletion(destination *destinationClient, result complet
 	tracker.recordPublished(u.entryIndex, destination.index, result.version)
 }
 
-// pinChecksum pins the object's checksum if the provider's CRC confirms one, or if this round has read all parts.
+// pinChecksum pins the checksum of what source gateways have read. That of the staged parts is no proof, because the
+// recipient can write to them.
 func (u *upload) pinChecksum() error {
 	tracker := u.sender.tracker
 	if u.check != nil {
 		verified, err := u.check.VerifyObject()
 		if err != nil {
 			return err
-		} else if verified != (checksum.Digest{}) {
-			return tracker.pinDigest(&tracker.entries[u.entryIndex].Checksum, verified)
 		}
-		u.sender.isUnchecked[u.entryIndex].Store(true)
+		u.sender.isUnchecked[u.entryIndex].Store(u.check.LacksProviderCRC())
+		return tracker.pinDigest(&tracker.entries[u.entryIndex].Checksum, verified)
 	}
 	if expected, ok := u.combineDigests(); ok {
 		return tracker.pinDigest(&tracker.entries[u.entryIndex].Checksum, expected)

@@ -103,7 +103,7 @@ func (o Output) Summarize(layout Layout) *wire.Segment {
 	summary.HasWork = len(summary.Demands) > 0
 	if summary.HasWork {
 		summary.Demands[0].ReadRequests++                                   // The segment file itself.
-		summary.Demands[0].WriteRequests += o.estimateHistoryUsage().Writes // As in addCRCRequests.
+		summary.Demands[0].WriteRequests += o.estimateHistoryUsage().Writes // As in addChecksumRequests.
 		summary.Demands[0].ReadRequests += o.estimateHistoryUsage().Reads
 	}
 	return summary
@@ -206,8 +206,8 @@ func (d *maskDemand) addTransfer(layout Layout, entry *Entry) {
 		d.packedCount++
 	}
 	d.Payload.Bytes += int64(entry.Length)
-	if isMultipart && layout.HasSourceCRCs {
-		d.addCRCRequests(entry)
+	if isMultipart {
+		d.addChecksumRequests(layout, entry)
 	}
 	d.ReadRequests += requestCount
 	d.RetrievalFee += int64(entry.Class.ComputeRetrievalFee(requestCount, entry.Length))
@@ -235,10 +235,12 @@ func (d *maskDemand) addTransfer(layout Layout, entry *Entry) {
 	d.addReceipt(entry)
 }
 
-// addCRCRequests adds the read of the provider's CRC. A range also writes a record that is read once, and a completion
+// addChecksumRequests adds the read of the provider's CRC. A range also writes a record that is read once, and a completion
 // lists these. A demand has no writes at the source, so that write counts as one at the destinations.
-func (d *maskDemand) addCRCRequests(entry *Entry) {
-	d.ReadRequests++
+func (d *maskDemand) addChecksumRequests(layout Layout, entry *Entry) {
+	if layout.HasSourceCRCs {
+		d.ReadRequests++
+	}
 	if entry.Role != RoleWhole {
 		d.ReadRequests++
 		d.WriteRequests++

@@ -1,4 +1,5 @@
-// Package rangecheck compares an object that was read in parts, possibly by several gateways, with its provider's CRC.
+// Package rangecheck computes the checksum of an object that was read in parts, possibly by several gateways, without
+// relying on a destination. It compares the parts with the provider's CRC, if there is one.
 // See journal/store-checks.md.
 package rangecheck
 
@@ -28,12 +29,6 @@ const (
 	fileSuffix = ".crc1"
 )
 
-// Source is a store that may know the CRCs of its objects.
-type Source interface {
-	store.BlockReader
-	store.CRCReporter
-}
-
 // A partRecord ties the BLAKE3 digest of a part to the CRC of the same bytes.
 type partRecord struct {
 	Offset units.Bytes
@@ -43,7 +38,7 @@ type partRecord struct {
 
 // Check collects the checksums of the parts of one upload. It is safe for concurrent use.
 type Check struct {
-	source    Source
+	source    store.BlockReader
 	upload    store.Upload
 	work      store.Metadata
 	directory string
@@ -56,18 +51,29 @@ type Check struct {
 }
 
 // New returns a check whose requests use ctx. Gateways share their records below parentDirectory in work.
-func New(ctx context.Context, source Source, upload store.Upload, work store.Metadata, parentDirectory string) *Check {
+func New(ctx context.Context, source store.BlockReader, upload store.Upload, work store.Metadata, parentDirectory string,
+) *Check {
 	identity := checksum.HashObject(fmt.Appendf(nil, "%x %x %d",
 		upload.Source.Key, upload.Source.Version, upload.PartSize))
 	c := &Check{
 		source: source, upload: upload, work: work, directory: fmt.Sprintf("%s/%x", parentDirectory, identity[:16]),
 		records: map[units.Bytes]partRecord{},
 	}
-	c.getExpected = concurrent.CacheResult(
-		func() (checksum.CRC, error) { return source.ReadProviderCRC(ctx, upload.Source) },
-	)
+	c.getExpected = concurrent.CacheResult(func() (checksum.CRC, error) {
+		if reporter, isSupported := source.(store.CRCReporter); isSupported {
+			return reporter.ReadProviderCRC(ctx, upload.Source)
+		}
+		return checksum.CRC{}, nil
+	})
 	c.verifyOnce = concurrent.CacheResult(func() (checksum.Digest, error) { return c.verifyObject(ctx) })
 	return c
+}
+
+// LacksProviderCRC reports whether the source's provider keeps CRCs, but has none of the object.
+func (c *Check) LacksProviderCRC() bool {
+	_, isSupported := c.source.(store.CRCReporter)
+	expected, _ := c.getExpected()
+	return isSupported && expected.Algorithm == nil
 }
 
 // NewHash returns the hash for DecodeHash, or nil if the provider has no CRC of the object.
@@ -115,16 +121,16 @@ func formatNameSuffix(content []byte) string {
 	return fmt.Sprintf("-%x%s", digest[:8], fileSuffix)
 }
 
-// VerifyObject returns the BLAKE3 checksum of the content that has the provider's CRC, or zero if there is no such CRC.
+// VerifyObject returns the BLAKE3 checksum of the content that has the provider's CRC, or else of what was read.
 // A destination that has staged a damaged read computes another checksum, and does not publish it.
 func (c *Check) VerifyObject() (checksum.Digest, error) { return c.verifyOnce() }
 
 func (c *Check) verifyObject(ctx context.Context) (checksum.Digest, error) {
 	expected, err := c.getExpected()
-	if expected.Algorithm != nil && len(c.listMissingOffsets()) > 0 {
+	if err == nil && len(c.listMissingOffsets()) > 0 {
 		err = c.loadRanges(ctx)
 	}
-	if err != nil || expected.Algorithm == nil {
+	if err != nil {
 		return checksum.Digest{}, err
 	}
 	var previous checksum.CRC
@@ -190,16 +196,17 @@ func (c *Check) getPartLength(offset units.Bytes) units.Bytes {
 }
 
 func (c *Check) readPart(ctx context.Context, start units.Bytes) error {
-	crc, _ := c.NewHash() // verifyObject has the CRC.
+	var crc hash.Hash
 	var hasher checksum.PartHasher
 	_, err := c.source.ReadBlocks(ctx, c.upload.Source, start, c.getPartLength(start),
 		func(offset units.Bytes, block []byte) {
 			if offset == start {
 				hasher = checksum.PartHasher{}
-				crc.Reset()
+				crc, _ = c.NewHash() // verifyObject has got the provider's answer.
 			}
-			hasher.AddBlock(offset, block)
-			crc.Write(block)
+			if hasher.AddBlock(offset, block); crc != nil {
+				crc.Write(block)
+			}
 		})
 	if err == nil {
 		c.RecordPart(start, hasher.ComputeDigest(), c.DecodeHash(crc))
@@ -215,7 +222,9 @@ func (c *Check) takeRecords(algorithm *checksum.CRCAlgorithm) (checksum.CRC, che
 	digests := make([]checksum.Digest, c.upload.CountParts())
 	for index := range digests {
 		offset := units.Bytes(index) * c.upload.PartSize
-		crc.AppendRange(c.records[offset].CRC, c.getPartLength(offset))
+		if algorithm != nil {
+			crc.AppendRange(c.records[offset].CRC, c.getPartLength(offset))
+		}
 		digests[index] = c.records[offset].Digest
 	}
 	clear(c.records)
