@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
@@ -42,6 +43,8 @@ type storedFile struct {
 	*fileName
 	work store.Metadata
 }
+
+func compareLowerBounds(a, b storedFile) int { return strings.Compare(a.lowerBound, b.lowerBound) }
 
 // listFiles returns the files below directories that isSelected accepts. Calls of isSelected may be concurrent.
 func listFiles(ctx context.Context, work store.Metadata, directories []string, isSelected func(*fileName) bool,

@@ -3,56 +3,127 @@ package history
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sort"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
+	"github.com/hopcopy/hopcopy/internal/base/pipeline"
+	"github.com/hopcopy/hopcopy/internal/base/recordfile"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
-// An Index finds keys in the files of the jobs from one source. It lists each part of the record on first use, and
-// once. It is safe for concurrent use.
+const (
+	// maxSubtreeCount is the number of top-level directories up to which an Index lists each by itself, per lookup.
+	maxSubtreeCount = shardCount
+	// maxCachedListingCount covers the subtrees of the concurrent lookups of a listing or a report, whose keys ascend.
+	maxCachedListingCount = 256
+	filesPerBlock         = 128
+)
+
+// An Index finds keys in the files of the jobs from one source. It lists a part of the record on first use, so it may
+// miss later files. It is safe for concurrent use.
 type Index struct {
 	work     store.Metadata
 	sourceID receipt.SourceID
 
-	mutex concurrent.IOMutex
-	// filesByNode holds, newest first, the files in the subtree of a node and above it.
-	filesByNode map[string][]storedFile
+	mutex sync.Mutex
+	// listings holds the most recently used last.
+	listings []*listing
+}
+
+// A listing holds the files below one directory of the record, in the order of their lower bounds.
+type listing struct {
+	directory string
+	load      func() ([]fileBlock, error)
+}
+
+// A fileBlock lets a lookup skip consecutive files.
+type fileBlock struct {
+	files []storedFile
+	// last is the file whose keys may end last.
+	last *fileName
 }
 
 // NewIndex makes no request.
 func NewIndex(work store.Metadata, sourceID receipt.SourceID) *Index {
-	return &Index{work: work, sourceID: sourceID, filesByNode: map[string][]storedFile{}}
+	return &Index{work: work, sourceID: sourceID}
 }
 
-func (x *Index) listFiles(ctx context.Context, prefix string) ([]storedFile, error) {
-	// A job's keys lie in few top-level directories, but in any number of deeper ones.
-	prefix = prefix[:strings.IndexByte(prefix, '/')+1]
-	nodes := listNodes(prefix)
+// getListing returns the cached listing of directory. A new one makes its requests with ctx.
+func (x *Index) getListing(ctx context.Context, directory string) *listing {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	for _, node := range slices.Backward(nodes) {
-		if files, isListed := x.filesByNode[node]; isListed {
-			return files, nil
+	found := &listing{directory, concurrent.CacheResult(func() ([]fileBlock, error) { return x.listBlocks(ctx, directory) })}
+	if index := slices.IndexFunc(x.listings, func(l *listing) bool { return l.directory == directory }); index >= 0 {
+		found = x.listings[index]
+		x.listings = slices.Delete(x.listings, index, index+1)
+	} else if len(x.listings) == maxCachedListingCount {
+		x.listings = slices.Delete(x.listings, 0, 1)
+	}
+	x.listings = append(x.listings, found)
+	return found
+}
+
+func (x *Index) listBlocks(ctx context.Context, directory string) (blocks []fileBlock, _ error) {
+	sourceTag := formatSourceTag(x.sourceID)
+	files, err := listFiles(ctx, x.work, []string{directory}, func(n *fileName) bool { return n.sourceTag == sourceTag })
+	slices.SortFunc(files, compareLowerBounds)
+	for chunk := range slices.Chunk(files, filesPerBlock) {
+		block := fileBlock{files: chunk, last: chunk[0].fileName}
+		for _, file := range chunk {
+			// Of two bounds of which one starts with the other, the shorter admits more keys.
+			if block.last.endsBefore(file.upperPrefix) || strings.HasPrefix(block.last.upperPrefix, file.upperPrefix) {
+				block.last = file.fileName
+			}
+		}
+		blocks = append(blocks, block)
+	}
+	return blocks, err
+}
+
+// listSubtrees returns directories of the record that hold all files with one of keys, which ascend.
+func listSubtrees(keys []string) []string {
+	directories, previousPrefix := []string{Directory + "/" + fileDirectory}, ""
+	for _, key := range keys {
+		if prefix := key[:strings.IndexByte(key, '/')+1]; prefix != "" && prefix != previousPrefix {
+			if len(directories) > maxSubtreeCount {
+				return listDirectories("")
+			}
+			directories, previousPrefix = append(directories, listNodes(prefix)[1]), prefix
 		}
 	}
-	sourceTag := formatSourceTag(x.sourceID)
-	files, err := listFiles(
-		ctx,
-		x.work,
-		listDirectories(prefix),
-		func(n *fileName) bool { return n.sourceTag == sourceTag },
-	)
-	if err != nil {
-		return nil, err
+	return slices.Compact(slices.Sorted(slices.Values(directories)))
+}
+
+// findFiles returns, newest first, the selected files whose range meets that of the keys.
+func (x *Index) findFiles(ctx context.Context, lookup Lookup) (files []storedFile, _ error) {
+	first, last := lookup.Keys[0], lookup.Keys[len(lookup.Keys)-1]
+	directories := listSubtrees(lookup.Keys)
+	blocks := make([][]fileBlock, len(directories))
+	err := pipeline.VisitIndexes(ctx, len(directories), requestConcurrency, func(_ context.Context, i int) (err error) {
+		blocks[i], err = x.getListing(ctx, directories[i]).load()
+		return err
+	})
+	for _, listed := range blocks {
+		for _, block := range listed {
+			if block.files[0].lowerBound > last || block.last.endsBefore(first) {
+				continue
+			}
+			for _, file := range block.files {
+				if file.lowerBound <= last && !file.endsBefore(first) &&
+					lookup.IsSelected(file.jobID, time.Unix(0, file.unixNanos)) {
+					files = append(files, file)
+				}
+			}
+		}
 	}
 	slices.SortFunc(files, func(a, b storedFile) int { return cmp.Compare(b.unixNanos, a.unixNanos) })
-	x.filesByNode[nodes[len(nodes)-1]] = files
-	return files, nil
+	return files, err
 }
 
 // A Match is an entry with the header of its file. It keeps that whole file in memory.
@@ -71,29 +142,27 @@ type Lookup struct {
 	Visit func(keyIndex int, match Match) (isResolved bool)
 }
 
-// RunLookup reads only the files that may have an unresolved key.
+// RunLookup reads only the files that may have an unresolved key. A corrupt file counts as empty.
 func (x *Index) RunLookup(ctx context.Context, lookup Lookup) error {
 	keys := lookup.Keys
 	if len(keys) == 0 {
 		return nil
 	}
-	files, err := x.listFiles(ctx, findSharedPrefix(keys[0], keys[len(keys)-1]))
+	files, err := x.findFiles(ctx, lookup)
 	if err != nil {
 		return err
 	}
 	isResolved := make([]bool, len(keys))
 	for _, stored := range files {
-		if stored.lowerBound > keys[len(keys)-1] || stored.endsBefore(keys[0]) ||
-			!lookup.IsSelected(stored.jobID, time.Unix(0, stored.unixNanos)) {
-			continue
-		}
 		start := sort.SearchStrings(keys, stored.lowerBound)
 		end := sort.Search(len(keys), func(i int) bool { return stored.endsBefore(keys[i]) })
 		if start >= end || !slices.Contains(isResolved[start:end], false) {
 			continue
 		}
 		f, err := stored.readFile(ctx)
-		if err != nil {
+		if errors.Is(err, recordfile.ErrCorrupt) {
+			continue
+		} else if err != nil {
 			return err
 		}
 		for i, entries := start, f.entries; i < end && f.job.SourceID == x.sourceID; i++ {

@@ -80,7 +80,7 @@ func (s *Search) listCandidates(ctx context.Context, workStores []store.Metadata
 		}
 		files = append(files, listed...)
 	}
-	slices.SortFunc(files, func(a, b storedFile) int { return strings.Compare(a.lowerBound, b.lowerBound) })
+	slices.SortFunc(files, compareLowerBounds)
 	return files, nil
 }
 
