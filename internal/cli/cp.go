@@ -46,6 +46,7 @@ func newCopyCommand(options *globalOptions) *cobra.Command {
 	selected := addSelectionFlags(command)
 	scheduling := addSchedulingFlags(command)
 	delivery := addDeliveryFlags(command)
+	suppliers := addSupplierFlag(command)
 	deliveryFile := addDeliveryFileFlag(command)
 	watching := addWatchFlags(command)
 	detach := command.Flags().Bool("detach", false, "submit the job to a running cluster and return")
@@ -72,6 +73,9 @@ func newCopyCommand(options *globalOptions) *cobra.Command {
 			return wrapExitCode(exitUsage, err)
 		}
 		deliveryFile.applyPartners(spec)
+		if err := suppliers.applyFlag(spec, command.ErrOrStderr()); err != nil {
+			return wrapExitCode(exitUsage, err)
+		}
 		if err := delivery.applyFlags(command.Context(), spec); err != nil {
 			return wrapExitCode(exitUsage, err)
 		}

@@ -114,5 +114,6 @@ func (f *deliveryFileFlag) applyPartners(spec *hopcopyv1.JobSpec) {
 	for index := 0; f.file != nil && index < len(f.file.Partners); index++ {
 		partner := f.file.Partners[index]
 		spec.Destinations[index].Partner, spec.Destinations[index].Rules = partner.Name, partner.Rules
+		spec.Destinations[index].Supplies = partner.Supplies
 	}
 }

@@ -129,12 +129,15 @@ func (g *gateway) createDestinations(r *roles, assignment *wire.Assignment, key 
 		}
 	}
 	destinations := map[int]*destination.Destination{}
+	storeGetters := map[int]func() (store.Store, error){}
 	for index, location := range locations {
 		getStore := r.stores.prepareStore(location)
+		storeGetters[index] = getStore
 		destinations[index], err = destination.New(destination.Config{
 			JobID: launch.GetJobId(), GatewayID: launch.GetGatewayId(), Index: index, Assignment: assignment, Key: key,
-			ClusterID: g.computeClusterID(assignment),
-			GetStore:  getStore,
+			ClusterID:        g.computeClusterID(assignment),
+			GetStore:         getStore,
+			GetSupplierStore: func(index int) (store.Store, error) { return storeGetters[index]() },
 			OpenAncestor: func(ctx context.Context, url string) (store.Store, error) {
 				return r.stores.openRelatedStore(ctx, url, location, getStore)
 			},

@@ -29,8 +29,8 @@ func (f *fixture) listHistory(arguments ...string) (rows []string) {
 	return rows
 }
 
-// forgeReceipts gives each receipt below directory another checksum.
-func forgeReceipts(t *testing.T, directory string) {
+// forgeReceipts applies forge to each receipt below directory.
+func forgeReceipts(t *testing.T, directory string, forge func(*receipt.Receipt)) {
 	forgedCount := 0
 	require.NoError(t, filepath.WalkDir(directory, func(path string, _ os.DirEntry, _ error) error {
 		content, _ := os.ReadFile(path)
@@ -39,7 +39,7 @@ func forgeReceipts(t *testing.T, directory string) {
 			return nil
 		}
 		for i := range receipts {
-			receipts[i].Checksum = checksum.HashObject([]byte("forged"))
+			forge(&receipts[i])
 		}
 		forgedCount++
 		return os.WriteFile(path, receipt.Encode(receipts), 0o600)
@@ -76,7 +76,8 @@ func TestSenderKeepsTheProofOfEachDelivery(t *testing.T) {
 		return reports
 	}
 	reports := readReports()
-	forgeReceipts(t, filepath.Join(f.destinations[0], ".hopcopy"))
+	forgeReceipts(t, filepath.Join(f.destinations[0], ".hopcopy"),
+		func(stored *receipt.Receipt) { stored.Checksum = checksum.HashObject([]byte("forged")) })
 	require.Equal(t, reports, readReports())
 	for _, directory := range f.destinations {
 		require.NoError(t, os.RemoveAll(directory))

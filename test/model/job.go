@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -54,6 +55,7 @@ func buildSpec(copied *history.Copy) *hopcopyv1.JobSpec {
 	}
 	for _, root := range copied.Destinations {
 		location := buildLocation(root)
+		location.Supplies = slices.Contains(copied.Suppliers, string(root))
 		location.Rules = convertRules(copied.Filters[root])
 		spec.Destinations = append(spec.Destinations, location)
 	}

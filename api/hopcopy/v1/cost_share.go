@@ -3,7 +3,7 @@ package hopcopyv1
 import "math"
 
 // DivideCost divides nanodollars among the job's destinations, in proportion to what the bytes that it has sent to each
-// cost on the direct link from the source. If those cost nothing, the bytes alone decide, and without any the shares
+// cost on the direct link from the source. If those cost nothing, the written bytes decide, and without any the shares
 // are equal. They are indexed like the destinations of the spec, and add up to nanodollars.
 func (j *Job) DivideCost(nanodollars int64) []int64 {
 	count := len(j.GetSpec().GetDestinations())
@@ -11,10 +11,11 @@ func (j *Job) DivideCost(nanodollars int64) []int64 {
 	for index := range count {
 		equalWeights[index] = 1
 		if index < len(j.GetDestinations()) {
-			byteCounts[index] = float64(j.GetDestinations()[index].countSentBytes())
-		}
-		if index < len(j.GetDirectUsdPerGb()) {
-			costs[index] = byteCounts[index] * j.GetDirectUsdPerGb()[index]
+			progress := j.GetDestinations()[index]
+			byteCounts[index] = float64(progress.countSentBytes() + progress.GetCounts().GetBytesReused())
+			if index < len(j.GetDirectUsdPerGb()) {
+				costs[index] = float64(progress.countSentBytes()) * j.GetDirectUsdPerGb()[index]
+			}
 		}
 	}
 	for _, weights := range [][]float64{costs, byteCounts, equalWeights} {

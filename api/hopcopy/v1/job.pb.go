@@ -165,6 +165,8 @@ type Location struct {
 	Rules []*FilterRule `protobuf:"bytes,20,rep,name=rules,proto3" json:"rules,omitempty"`
 	// For a destination: the name of its recipient, which is unique within the job. It may be empty.
 	Partner string `protobuf:"bytes,600,opt,name=partner,proto3" json:"partner,omitempty"`
+	// For a destination: the others in its region may copy from it what the sender's record has a checksum of.
+	Supplies bool `protobuf:"varint,620,opt,name=supplies,proto3" json:"supplies,omitempty"`
 	// Internal to a cluster. Clients neither set nor receive it.
 	InternetAccess *InternetAccess `protobuf:"bytes,30,opt,name=internet_access,json=internetAccess,proto3" json:"internet_access,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -269,6 +271,13 @@ func (x *Location) GetPartner() string {
 		return x.Partner
 	}
 	return ""
+}
+
+func (x *Location) GetSupplies() bool {
+	if x != nil {
+		return x.Supplies
+	}
+	return false
 }
 
 func (x *Location) GetInternetAccess() *InternetAccess {
@@ -4090,7 +4099,7 @@ var File_hopcopy_v1_job_proto protoreflect.FileDescriptor
 const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\n" +
 	"\x14hopcopy/v1/job.proto\x12\n" +
-	"hopcopy.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15hopcopy/v1/wait.proto\"\x91\x03\n" +
+	"hopcopy.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15hopcopy/v1/wait.proto\"\xae\x03\n" +
 	"\bLocation\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1a\n" +
@@ -4102,7 +4111,8 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\n" +
 	"object_key\x18\b \x01(\tR\tobjectKey\x12,\n" +
 	"\x05rules\x18\x14 \x03(\v2\x16.hopcopy.v1.FilterRuleR\x05rules\x12\x19\n" +
-	"\apartner\x18\xd8\x04 \x01(\tR\apartner\x12C\n" +
+	"\apartner\x18\xd8\x04 \x01(\tR\apartner\x12\x1b\n" +
+	"\bsupplies\x18\xec\x04 \x01(\bR\bsupplies\x12C\n" +
 	"\x0finternet_access\x18\x1e \x01(\v2\x1a.hopcopy.v1.InternetAccessR\x0einternetAccess\"\xa5\x02\n" +
 	"\rBucketOptions\x12#\n" +
 	"\rstorage_class\x18\x01 \x01(\tR\fstorageClass\x12%\n" +

@@ -87,14 +87,36 @@ func (x *JobSpec) ListEndpointRegions() []string {
 	return slices.Compact(slices.Sorted(slices.Values(x.ListLocationRegions())))
 }
 
-// isSameLocation lets a location without an endpoint match any service. It ignores the fees and the partner.
+// CanSupply reports whether the destination at recipientIndex may copy objects from the one at supplierIndex.
+func (x *JobSpec) CanSupply(supplierIndex, recipientIndex int) bool {
+	destinations := x.GetDestinations()
+	return supplierIndex != recipientIndex && supplierIndex < len(destinations) &&
+		destinations[supplierIndex].GetSupplies() &&
+		destinations[supplierIndex].GetRegion() == destinations[recipientIndex].GetRegion()
+}
+
+// MergeSuppliers returns the destinations of x, of which those supply others that do so in other.
+func (x *JobSpec) MergeSuppliers(other *JobSpec) (destinations []*Location) {
+	for _, destination := range x.GetDestinations() {
+		merged := proto.CloneOf(destination)
+		merged.Supplies = slices.ContainsFunc(other.GetDestinations(),
+			func(candidate *Location) bool {
+				return candidate.GetSupplies() && destination.isSameLocation(candidate)
+			})
+		destinations = append(destinations, merged)
+	}
+	return destinations
+}
+
+// isSameLocation lets a location without an endpoint match any service. It ignores the fees, the partner and
+// whether it supplies others.
 func (x *Location) isSameLocation(other *Location) bool {
 	other = proto.CloneOf(other)
 	if other == nil {
 		return x == nil
 	}
 	other.Fees = x.GetFees()
-	other.Partner = x.GetPartner()
+	other.Partner, other.Supplies = x.GetPartner(), x.GetSupplies()
 	if x.GetEndpoint() == "" || other.GetEndpoint() == "" {
 		other.Endpoint = x.GetEndpoint()
 		if x.GetAccount() == "" || other.Account == "" {

@@ -160,7 +160,7 @@ func (j *job) attach(spec *hopcopyv1.JobSpec) error {
 	if j.record.Outcome.IsTerminal() {
 		return ErrJobEnding
 	}
-	spec.Destinations = j.getSpec().Destinations // Destination masks depend on the order.
+	spec.Destinations = j.getSpec().MergeSuppliers(spec) // Destination masks depend on the order.
 	inheritRestrictions(spec, j.getSpec())
 	if len(spec.RelayProviders) == 0 {
 		spec.RelayProviders = j.getSpec().RelayProviders
@@ -187,6 +187,8 @@ func (j *job) resume(spec *hopcopyv1.JobSpec) error {
 	isSpecChanged := !proto.Equal(spec, j.getSpec())
 	isCompressionChanged := spec.DisableCompression != j.getSpec().DisableCompression ||
 		spec.MaximizeCompression != j.getSpec().MaximizeCompression
+	areSuppliersChanged := !slices.EqualFunc(spec.Destinations, j.getSpec().Destinations,
+		func(a, b *hopcopyv1.Location) bool { return a.Supplies == b.Supplies })
 	previousCap := j.cap.GetAmount()
 	j.cap.Renew(spec.MaxCostNanodollars)
 	j.cap.ReserveBudget(j.AddEvent)
@@ -206,9 +208,9 @@ func (j *job) resume(spec *hopcopyv1.JobSpec) error {
 		j.activate()
 	case j.record.Outcome == statePaused:
 		j.record.Outcome = stateRunning
-	case isCompressionChanged && j.isWorking() && len(j.fleet.Gateways()) > 0:
+	case (isCompressionChanged || areSuppliersChanged) && j.isWorking() && len(j.fleet.Gateways()) > 0:
 		// A gateway receives the spec only once.
-		j.AddEvent("replanned", "replacing all gateways to change the compression")
+		j.AddEvent("replanned", "replacing all gateways to change the compression or the suppliers")
 		j.end(stateRunning, causeNone, "")
 	case j.outages.IsDormant():
 		j.outages.RetryNow()

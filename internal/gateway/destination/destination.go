@@ -37,6 +37,8 @@ type Config struct {
 	Key        *chunk.Key
 	// GetStore returns the same store on every call. The caller of New closes it.
 	GetStore func() (store.Store, error)
+	// GetSupplierStore is GetStore of another destination in the gateway's region.
+	GetSupplierStore func(index int) (store.Store, error)
 	// OpenAncestor opens a location that contains the destination, or a prefix below it in a bucket.
 	// Its caller closes the store.
 	OpenAncestor func(ctx context.Context, url string) (store.Store, error)
@@ -57,6 +59,7 @@ type Destination struct {
 	intents           *receipt.IntentLog
 	streams           streamTable
 	copier            *reuse.Copier
+	suppliers         supplierTable
 	lockedDirectories lockedDirectoryCache
 	snapshot          finishSnapshot
 	// hasKeptCopy means that warnOfKeptCopy has warned.
@@ -104,6 +107,7 @@ func New(config Config) (*Destination, error) {
 	d.intents = receipt.NewIntentLog(func(ctx context.Context, name string, content []byte) error {
 		return d.writers.useWriter(ctx, func(writer store.Writer) error { return writer.WriteMetadata(ctx, name, content) })
 	})
+	d.suppliers.config = &d.config
 	d.streams.writePart = d.writeStreamedPart
 	d.copier = reuse.NewCopier(manifest.NewLayout(config.Assignment), config.MemoryLimit, d.reserveMemory)
 	d.policy.JobID = config.JobID

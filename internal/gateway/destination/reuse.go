@@ -36,6 +36,15 @@ func (d *Destination) copyObject(ctx context.Context, target store.Store, pass *
 	if err := d.checkPublication(ctx, pass, request.Source.Key); err != nil {
 		return err
 	}
+	supplierIndex := entry.Origins[0].SupplierNumber - 1
+	if supplierIndex >= 0 {
+		request.OriginKey = entry.Key
+		if request.Supplier, err = d.suppliers.openSupplier(supplierIndex); errors.Is(err, reuse.ErrOriginUnusable) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
 	return d.writers.useWriter(ctx, func(writer store.Writer) error {
 		if err := d.checkSentinelAfterLoss(request.Source.Key); err != nil {
 			return err
@@ -60,6 +69,9 @@ func (d *Destination) copyObject(ctx context.Context, target store.Store, pass *
 		switch {
 		case err == nil:
 			reply.Versions = [][]byte{[]byte(version)}
+		case errors.Is(err, reuse.ErrSupplierDown):
+			d.suppliers.recordFailure(supplierIndex)
+			return nil
 		case errors.Is(err, reuse.ErrOriginUnusable):
 			return nil
 		case errors.Is(err, store.ErrIncomplete):

@@ -1,6 +1,7 @@
 package reuse
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,6 +27,9 @@ const maxWholeCopyBytes = 32 * units.MiB
 // ErrOriginUnusable means that the origin is missing, unreadable or has other content. Nothing was published.
 var ErrOriginUnusable = errors.New("the origin does not have the expected content")
 
+// ErrSupplierDown is ErrOriginUnusable for a supplier that does not answer.
+var ErrSupplierDown = fmt.Errorf("%w: its supplier is down", ErrOriginUnusable)
+
 // A Request describes an object to publish with the content of OriginKey.
 type Request struct {
 	Source     store.Object
@@ -33,6 +37,8 @@ type Request struct {
 	// Checksum was computed from the source object.
 	Checksum  checksum.Digest
 	OriginKey string
+	// Supplier, if set, is the store of the origin. Only the content that has Checksum is taken from it.
+	Supplier store.Store
 	// MD5 is as in store.Upload. If it is empty, a store that keeps one gets that of the origin.
 	MD5       []byte
 	StoresMD5 bool
@@ -81,10 +87,10 @@ func (c *Copier) CopyObject(ctx context.Context, target store.Store, writer stor
 	if version, err := o.findPublished(ctx); version != "" || ignoreUnreadable(err) != nil {
 		return version, err
 	}
-	origin, err := statOrigin(ctx, target, request.OriginKey, request.Source.Size)
+	origin, err := statOrigin(ctx, o.getOriginStore(), request.OriginKey, request.Source.Size)
 	switch {
 	case err != nil:
-		return "", convertReadError(err)
+		return "", o.convertReadError(o.getOriginStore(), err)
 	case origin.Size > c.choosePartSize(origin.Size):
 		return o.copyParts(ctx, origin)
 	default:
@@ -92,7 +98,12 @@ func (c *Copier) CopyObject(ctx context.Context, target store.Store, writer stor
 	}
 }
 
-func convertReadError(err error) error {
+func (o *objectCopy) getOriginStore() store.Store { return cmp.Or(o.Supplier, o.target) }
+
+func (o *objectCopy) convertReadError(from store.Store, err error) error {
+	if from == o.Supplier && errors.Is(err, store.ErrOutage) {
+		return ErrSupplierDown
+	}
 	if err != nil && ignoreUnreadable(err) == nil {
 		return fmt.Errorf("%w: %s", ErrOriginUnusable, err.Error())
 	}
@@ -114,7 +125,7 @@ func (o *objectCopy) findPublished(ctx context.Context) (store.Version, error) {
 	}
 	digests := make([]checksum.Digest, o.buildUpload().CountParts())
 	err = pipeline.VisitIndexes(ctx, len(digests), partConcurrency, func(ctx context.Context, i int) error {
-		return o.readPart(ctx, published, i, func(part store.Part, _ []byte) error {
+		return o.readPart(ctx, o.target, published, i, func(part store.Part, _ []byte) error {
 			digests[i] = part.Digest
 			return nil
 		})
@@ -150,7 +161,7 @@ func (o *objectCopy) buildUpload() store.Upload {
 }
 
 // readPart passes one part of object.Version to consume. The digest of an only part is the object's checksum.
-func (o *objectCopy) readPart(ctx context.Context, object store.Object, partIndex int,
+func (o *objectCopy) readPart(ctx context.Context, from store.Store, object store.Object, partIndex int,
 	consume func(part store.Part, content []byte) error,
 ) error {
 	partSize := o.choosePartSize(object.Size)
@@ -167,8 +178,8 @@ func (o *objectCopy) readPart(ctx context.Context, object store.Object, partInde
 	defer release()
 	pooled := buffer.Get(int(part.Length))
 	defer pooled.Release()
-	if _, err := o.target.ReadRange(ctx, object, part.Offset, pooled.Bytes()); err != nil {
-		return convertReadError(err)
+	if _, err := from.ReadRange(ctx, object, part.Offset, pooled.Bytes()); err != nil {
+		return o.convertReadError(from, err)
 	}
 	if part.Length == object.Size {
 		part.Digest = checksum.HashObject(pooled.Bytes())
@@ -179,7 +190,7 @@ func (o *objectCopy) readPart(ctx context.Context, object store.Object, partInde
 }
 
 func (o *objectCopy) copyWhole(ctx context.Context, origin store.Object) (version store.Version, err error) {
-	err = o.readPart(ctx, origin, 0, func(part store.Part, content []byte) error {
+	err = o.readPart(ctx, o.getOriginStore(), origin, 0, func(part store.Part, content []byte) error {
 		if part.Digest != o.Checksum {
 			return ErrOriginUnusable
 		}
@@ -201,9 +212,9 @@ func (o *objectCopy) copyParts(ctx context.Context, origin store.Object) (versio
 	// The parts are unverified until all are read, so they must not share their upload with those of a transfer.
 	upload.Source.Version = upload.Source.Version.AppendOrigin(origin)
 	upload.MD5 = o.MD5
-	if reporter, isSupported := o.target.(store.MD5Reporter); isSupported && o.StoresMD5 && len(o.MD5) == 0 {
+	if reporter, isSupported := o.target.(store.MD5Reporter); isSupported && o.StoresMD5 && o.Supplier == nil && len(o.MD5) == 0 {
 		if upload.MD5, err = reporter.ReadMD5(ctx, origin); err != nil {
-			return "", convertReadError(err)
+			return "", o.convertReadError(o.target, err)
 		}
 	}
 	if err = o.stageParts(ctx, upload, origin); err == nil {
@@ -236,7 +247,7 @@ func (o *objectCopy) stageParts(ctx context.Context, upload store.Upload, origin
 		if isStaged[i] {
 			return nil
 		}
-		return o.readPart(ctx, origin, i, func(part store.Part, content []byte) error {
+		return o.readPart(ctx, o.getOriginStore(), origin, i, func(part store.Part, content []byte) error {
 			return o.writer.PutPart(ctx, upload, part, store.Bytes(content))
 		})
 	})

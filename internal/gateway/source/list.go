@@ -266,7 +266,7 @@ func (s *Source) buildListingConfig(stores *stores, pass *wire.Pass, task *wire.
 	if err := config.ApplySelection(s.config.Assignment.GetSpec()); err != nil {
 		return config, outcome.WithClass(outcome.Fatal, err)
 	}
-	config.FindOrigins = s.newFinder(source, task.GetReuseTerms(), &config).FindOrigins
+	config.FindOrigins = s.buildOriginStage(stores, task.GetReuseTerms(), &config)
 	return config, nil
 }
 

@@ -13,23 +13,34 @@ import (
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/gateway/reuse"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
+	"github.com/hopcopy/hopcopy/internal/job/history"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
+	"github.com/hopcopy/hopcopy/internal/job/selection/keylist"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
 // copyConcurrency is the number of objects of one segment that a destination copies at a time.
-const copyConcurrency = 16
+const copyConcurrency = 64
 
-func (s *Source) newFinder(source store.Store, terms *wire.ReuseTerms, listing *compare.Config) *reuse.Finder {
+// buildOriginStage returns compare.Config.FindOrigins. Suppliers come first, because they need no read of the source.
+func (s *Source) buildOriginStage(stores *stores, terms *wire.ReuseTerms, listing *compare.Config,
+) func(pipeline.Stream[[]manifest.Entry]) pipeline.Stream[[]manifest.Entry] {
+	suppliers := &reuse.SupplyFinder{
+		Assignment: s.config.Assignment, Terms: terms, IsSentinel: listing.PublishLast,
+		Record: history.NewIndex(stores.work, s.historyJob.SourceID),
+	}
 	config := reuse.Config{
-		Source: source, Terms: terms, IsSentinel: listing.PublishLast, MemoryLimit: listing.HashMemory,
+		Source: stores.source, Terms: terms, IsSentinel: listing.PublishLast, MemoryLimit: listing.HashMemory,
 		ReadRequestPrice: units.Money(s.config.Assignment.GetReadRequestPrice()),
 	}
 	for _, client := range s.destinations {
 		config.Destinations = append(config.Destinations, client)
 	}
-	return reuse.NewFinder(config)
+	return func(batches pipeline.Stream[[]manifest.Entry]) pipeline.Stream[[]manifest.Entry] {
+		return reuse.NewFinder(config).FindOrigins(suppliers.FindOrigins(batches))
+	}
 }
 
 // MatchSizes makes no call if the inventory has shown that the destination has no receipt.
@@ -111,6 +122,9 @@ func (t *Transfer) copyEntry(ctx context.Context, entryIndex int, entry *manifes
 	}
 	// The read also confirms that the source still has the version that the listing hashed.
 	attributes, err := t.stores.source.ReadRange(ctx, entry.Object, 0, make([]byte, 1))
+	if err == nil {
+		err = t.addSourceMD5(ctx, entry)
+	}
 	if err != nil {
 		return t.recordCopyError(entryIndex, entry.GetNeedMask(), err)
 	}
@@ -125,9 +139,27 @@ func (t *Transfer) copyEntry(ctx context.Context, entryIndex int, entry *manifes
 		version, err := destinations[index].copyObject(ctx, entry, attributes)
 		if version != "" {
 			t.tracker.recordPublished(entryIndex, index, version)
+		} else if err == nil {
+			t.tracker.clearAttempt(entryIndex, 1<<index)
 		}
 		return t.recordCopyError(entryIndex, 1<<index, err)
 	})
+}
+
+// addSourceMD5 gives entry the MD5 of its source if a destination stores one, because that of a supplier is no proof.
+func (t *Transfer) addSourceMD5(ctx context.Context, entry *manifest.Entry) error {
+	reporter, isSupported := t.stores.source.(store.MD5Reporter)
+	if !isSupported || entry.ListedMD5 != "" || !t.source.layout.IsMultipart(entry.Size) {
+		return nil
+	}
+	for index, origin := range entry.Origins {
+		if origin.SupplierNumber != 0 && storeurl.GetFeatures(t.source.destinations[index].url).StoresMD5 {
+			sum, err := reporter.ReadMD5(ctx, entry.Object)
+			entry.ListedMD5 = keylist.Digest(sum)
+			return err
+		}
+	}
+	return nil
 }
 
 // recordCopyError returns err unless it concerns only the entry.

@@ -144,6 +144,9 @@ func (t *tracker) recordAttributes(entryIndex int, attributes store.Attributes) 
 // recordAttempt must precede a request that publishes the entry at the destinations of mask.
 func (t *tracker) recordAttempt(entryIndex int, mask uint32) { t.attemptMasks[entryIndex].Or(mask) }
 
+// clearAttempt records that the destinations of mask have published nothing.
+func (t *tracker) clearAttempt(entryIndex int, mask uint32) { t.attemptMasks[entryIndex].And(^mask) }
+
 // recordPublished records that a destination has published the content that has the entry's pinned checksum.
 // It overrides a failure, because a destination may commit a chunk that could not be loaded a second time.
 func (t *tracker) recordPublished(entryIndex, destinationIndex int, version store.Version) {
@@ -187,7 +190,7 @@ func (t *tracker) recordError(entryIndex int, mask uint32, err error) {
 	switch outcome.ClassifyError(err) {
 	case outcome.ObjectFailed:
 		if outcome.HasDestination(err) { // That store has refused the key. A conflict may be with an earlier attempt.
-			t.attemptMasks[entryIndex].And(^mask)
+			t.clearAttempt(entryIndex, mask)
 		}
 		t.failEntry(entryIndex, mask, err)
 	case outcome.Conflict:

@@ -40,6 +40,7 @@ type Flag struct {
 type Partner struct {
 	Name, Destination string
 	Rules             []*hopcopyv1.FilterRule
+	Supplies          bool
 }
 
 // Parse reads a file in UTF-8, or in the encoding of its byte-order mark. An error names its line, if it has one.
@@ -135,6 +136,11 @@ func parsePartner(table *node) (partner Partner, err error) {
 			partner.Destination, err = child.getString()
 		case "filter":
 			partner.Rules, err = parseFilter(child)
+		case "supplies":
+			var isBoolean bool
+			if partner.Supplies, isBoolean = child.value.(bool); !isBoolean {
+				err = child.newError("supplies must be true or false")
+			}
 		default:
 			err = child.newError("partner %s has the unknown key %q; a flag of cp belongs above the first partner",
 				table.name, child.name)

@@ -211,7 +211,7 @@ func writeDecision(writer *recordfile.Writer, entry *Entry, index int) {
 	}
 	if decided.Action == decision.Reuse {
 		writer.WriteText(entry.Origins[index].Key)
-		writer.WriteUint(selectBit(entry.Origins[index].IsSent, 1))
+		writer.WriteUint(selectBit(entry.Origins[index].IsSent, 1) | uint64(entry.Origins[index].SupplierNumber)<<1)
 	}
 }
 
@@ -235,6 +235,7 @@ func readDecision(reader *recordfile.Reader, entry *Entry, index int) {
 		decided.Cause = reader.ReadText()
 	}
 	if decided.Action == decision.Reuse {
-		entry.Reuse(index, Origin{Key: reader.ReadText(), IsSent: reader.ReadUint(1) == 1})
+		key, field := reader.ReadText(), reader.ReadUint(MaxDestinationCount<<1|1)
+		entry.Reuse(index, Origin{Key: key, IsSent: field&1 != 0, SupplierNumber: int(field >> 1)})
 	}
 }

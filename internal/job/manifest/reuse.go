@@ -11,11 +11,13 @@ import (
 // MinReusedSize is the size of the smallest object that a destination copies from another of its keys.
 const MinReusedSize = units.MiB
 
-// An Origin is a key of a destination with the same content as an entry.
+// An Origin is a key of a destination with the same content as an entry, or the entry's key at a supplier.
 type Origin struct {
 	Key string
 	// IsSent means that the pass sends the origin, whose key is lower than the entry's.
 	IsSent bool
+	// SupplierNumber is one more than the index of that supplier, or zero. Key is then empty.
+	SupplierNumber int
 }
 
 // Reuse records that a destination that needs the content can copy it from origin.

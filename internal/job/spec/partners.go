@@ -28,6 +28,13 @@ func validatePartners(spec *hopcopyv1.JobSpec) error {
 	if spec.GetSource().GetPartner() != "" {
 		return errors.New("source.partner is set; only a destination has a partner")
 	}
+	if spec.GetSource().GetSupplies() {
+		return errors.New("source.supplies is set; only a destination is a supplier")
+	}
+	if spec.GetSelection().GetDeliverOnce() &&
+		slices.ContainsFunc(spec.GetDestinations(), (*hopcopyv1.Location).GetSupplies) {
+		return errors.New("--supplier cannot be combined with --deliver-once, under which a destination may lack its deliveries")
+	}
 	var names []string
 	for _, destination := range spec.GetDestinations() {
 		if name := destination.GetPartner(); name != "" {

@@ -45,6 +45,7 @@ type Copy struct {
 	MinAge                                              time.Duration
 	// Directories holds those of --directory, each with its final "/".
 	Directories []string
+	Suppliers   []string
 	// IsBackground means that the next cp or sleep does not wait for the job's end.
 	IsBackground bool
 	// MaxCostUSD is the first cap. A job that pauses is resumed with the cap that it requires.
@@ -70,6 +71,7 @@ func parseCopy(arguments []string) (*Copy, error) {
 	flags.DurationVar(&c.MinAge, "min-age", 0, "")
 	flags.Float64Var(&c.MaxCostUSD, "max-cost", GenerousCostUSD, "")
 	flags.StringArrayVar(&c.Directories, "directory", nil, "")
+	flags.StringArrayVar(&c.Suppliers, "supplier", nil, "")
 	flags.BoolVar(&c.IsBackground, "background", false, "")
 	flags.Func("rule", "", c.addRule)
 	if err := flags.Parse(arguments); err != nil {

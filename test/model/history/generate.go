@@ -117,6 +117,7 @@ type generator struct {
 	// completeOnlyRand is separate, so that the option changes no other draw of a seed.
 	completeOnlyRand *rand.Rand
 	lines            []string
+	hasSuppliers     bool
 	// buckets starts with the usual source, which its destinations follow.
 	buckets          []string
 	destinationCount int
@@ -152,6 +153,8 @@ func Generate(seed uint64) string {
 	}
 	if seed%partnerSeedInterval == partnerSeedInterval-1 {
 		g.drawPartners()
+	} else if seed%supplierSeedInterval == supplierSeedInterval-1 {
+		g.drawSuppliers()
 	}
 	g.addLine("latency", fmt.Sprint(g.IntN(1000)))
 	if keyCount := []int{0, 1, 0, 1, 0, 2}[seed%6]; keyCount > 0 {
@@ -333,7 +336,7 @@ func (g *generator) addStep() {
 }
 
 func (g *generator) addCopy() {
-	roots := g.drawRoots()
+	roots, supplierFlags := g.applySuppliers(g.drawRoots())
 	partnerRoots, partnerRules := g.listPartners(roots[0])
 	words := slices.Concat([]string{"cp", roots[0]}, partnerRoots, roots[1:], partnerRules)
 	for index, flag := range g.flags {
@@ -360,6 +363,9 @@ func (g *generator) addCopy() {
 	}
 	if slices.Contains(words, "--publish-last") && g.completeOnlyRand.Float64() < completeOnlyProbability {
 		words = append(words, "--complete-only")
+	}
+	if !slices.Contains(words, "--deliver-once") {
+		words = append(words, supplierFlags...)
 	}
 	g.addLine(words...)
 	if g.hasLine(" hold") && g.drawBool(0.3) {
