@@ -432,8 +432,10 @@ type InspectObjectsRequest struct {
 	CheckOnly bool `protobuf:"varint,3,opt,name=check_only,json=checkOnly,proto3" json:"check_only,omitempty"`
 	// If set, the receipts in the directories above and below the destination's root count too.
 	SearchesOtherRoots bool `protobuf:"varint,4,opt,name=searches_other_roots,json=searchesOtherRoots,proto3" json:"searches_other_roots,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// If set, what the sender's record has of these keys, in the format of a receipt file.
+	SendersReceipts []byte `protobuf:"bytes,620,opt,name=senders_receipts,json=sendersReceipts,proto3" json:"senders_receipts,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *InspectObjectsRequest) Reset() {
@@ -492,6 +494,13 @@ func (x *InspectObjectsRequest) GetSearchesOtherRoots() bool {
 		return x.SearchesOtherRoots
 	}
 	return false
+}
+
+func (x *InspectObjectsRequest) GetSendersReceipts() []byte {
+	if x != nil {
+		return x.SendersReceipts
+	}
+	return nil
 }
 
 type PartLayout struct {
@@ -1023,13 +1032,14 @@ const file_wire_compare_proto_rawDesc = "" +
 	"mountNames\"?\n" +
 	"\rReceiptedKeys\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\fR\asegment\x12\x14\n" +
-	"\x05flags\x18\x02 \x03(\rR\x05flags\"\xb2\x01\n" +
+	"\x05flags\x18\x02 \x03(\rR\x05flags\"\xde\x01\n" +
 	"\x15InspectObjectsRequest\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\fR\asegment\x12.\n" +
 	"\x06layout\x18\x02 \x01(\v2\x16.hopcopy.v1.PartLayoutR\x06layout\x12\x1d\n" +
 	"\n" +
 	"check_only\x18\x03 \x01(\bR\tcheckOnly\x120\n" +
-	"\x14searches_other_roots\x18\x04 \x01(\bR\x12searchesOtherRoots\"\x98\x01\n" +
+	"\x14searches_other_roots\x18\x04 \x01(\bR\x12searchesOtherRoots\x12*\n" +
+	"\x10senders_receipts\x18\xec\x04 \x01(\fR\x0fsendersReceipts\"\x98\x01\n" +
 	"\n" +
 	"PartLayout\x12\x1f\n" +
 	"\vchunk_bytes\x18\x01 \x01(\x03R\n" +

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"encoding/csv"
 	"os"
 	"path/filepath"
@@ -129,4 +130,21 @@ func TestSharesAddUpAndAPartnersReportHidesTheOthers(t *testing.T) {
 			require.NotContains(t, result.Stdout, hidden, flags)
 		}
 	}
+}
+
+func TestSendersRecordIdentifiesCopiesWhoseReceiptsAreLost(t *testing.T) {
+	f := newFixture(t)
+	f.startCluster()
+	f.destinations = f.destinations[:1]
+	f.writeSourceKeys("edited", "resized", "same-size")
+	f.runCopy(0, "--max-cost", "1")
+	require.NoError(t, os.RemoveAll(filepath.Join(f.destinations[0], ".hopcopy")))
+	require.NoError(t, os.WriteFile(filepath.Join(f.destinations[0], "edited"), []byte("the partner's edit"), 0o644))
+	f.writeSourceFile("edited", []byte("new"))
+	f.writeSourceFile("resized", []byte("new"))
+	content, err := os.ReadFile(filepath.Join(f.source, "same-size"))
+	require.NoError(t, err)
+	f.writeSourceFile("same-size", bytes.Repeat([]byte("x"), len(content)))
+	require.Equal(t, map[string]string{"edited": "failed", "resized": "copied", "same-size": "copied"},
+		f.getStatuses(f.runCopy(1, "--max-cost", "1"), 0))
 }

@@ -97,26 +97,16 @@ func lookupProofs(ctx context.Context, record *history.Index, destinations []des
 func (d destination) addMatch(entry *manifest.Entry, match history.Match, known *proof) {
 	own := history.DescribeDestination(d.job.GetSpec().GetDestinations()[d.index])
 	isSelectedVersion := d.isRemoved(entry) || entry.Version == match.Version || entry.Version.Extends(match.Version)
-	for _, outcome := range match.Outcomes {
-		switch {
-		case !own.IsSameStore(match.Job.Destinations[outcome.DestinationIndex]):
-		case outcome.Change == history.Deleted && match.Job.ID == d.job.GetId():
-			known.deletionSeconds = match.Time.Unix()
-		case outcome.Change.IsDelivery() && isSelectedVersion && known.delivery.Key == "":
-			known.delivery = receipt.Receipt{
-				Key: entry.Key, Size: match.Size, Kind: match.Kind, SourceVersion: match.Version,
-				DestinationVersion: outcome.Version, JobID: match.Job.ID, SourceID: match.Job.SourceID,
-				UnixSeconds: match.Time.Unix(), Flags: flagsByChange[outcome.Change],
-			}
-		}
+	switch outcome, isFound := match.FindOutcome(own); {
+	case !isFound:
+	case outcome.Change == history.Deleted && match.Job.ID == d.job.GetId():
+		known.deletionSeconds = match.Time.Unix()
+	case outcome.Change.IsDelivery() && isSelectedVersion && known.delivery.Key == "":
+		known.delivery = match.BuildReceipt(outcome)
 	}
 	if known.delivery.Key != "" && known.delivery.SourceVersion == match.Version {
 		known.delivery.Checksum = match.Checksum
 	}
-}
-
-var flagsByChange = map[history.Change]receipt.Flags{
-	history.Reused: receipt.FlagReused, history.Adopted: receipt.FlagAdopted,
 }
 
 // hasLostReceipts reports whether the status counts receipts of the job, of which the destination has none.

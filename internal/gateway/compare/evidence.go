@@ -37,6 +37,9 @@ func (r *InventoryServer) applyEvidence(ctx context.Context, inspections []*insp
 	if err == nil && hasOpen() {
 		err = r.applyRecords(ctx, open, r.findPendingIntents)
 	}
+	if err == nil && request.GetSendersReceipts() != nil && hasOpen() {
+		err = r.applySendersReceipts(ctx, open, request.GetSendersReceipts())
+	}
 	if err == nil && request.GetSearchesOtherRoots() && r.policy.FindOtherReceipts != nil && hasOpen() {
 		err = r.applyRecords(ctx, open, r.policy.FindOtherReceipts)
 	}

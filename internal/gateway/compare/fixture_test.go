@@ -116,7 +116,7 @@ func (f *fixture) setExisting(existing hopcopyv1.ExistingPolicy) {
 }
 
 func (f *fixture) newReconciler() *Reconciler {
-	return NewReconciler(f.config.spec, f.source, f.config.Destinations, f.config.Layout, 0)
+	return NewReconciler(f.config.spec, f.source, f.config.Work, f.config.Destinations, f.config.Layout, 0)
 }
 
 func (f *fixture) streamPass(pass uint32) pipeline.Stream[manifest.Segment] {

@@ -3,7 +3,9 @@ package compare
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sort"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -13,7 +15,9 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
+	"github.com/hopcopy/hopcopy/internal/job/history"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
+	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -24,6 +28,8 @@ import (
 type Reconciler struct {
 	spec         *hopcopyv1.JobSpec
 	hasher       *hasher
+	work         store.Metadata
+	job          *history.Job
 	destinations []Destination
 	layout       manifest.Layout
 	options      decision.Options
@@ -35,12 +41,13 @@ type Reconciler struct {
 type StagedParts []map[int]*wire.InspectedObject
 
 // NewReconciler returns a reconciler for one job. hashMemory bounds its read buffers.
-func NewReconciler(spec *hopcopyv1.JobSpec, source store.Store, destinations []Destination, layout manifest.Layout,
-	hashMemory units.Bytes,
+func NewReconciler(spec *hopcopyv1.JobSpec, source store.Store, work store.Metadata, destinations []Destination,
+	layout manifest.Layout, hashMemory units.Bytes,
 ) *Reconciler {
 	r := &Reconciler{
 		hasher: newHasher(source, hashMemory), destinations: destinations, layout: layout,
 		spec: spec, options: decision.NewOptions(spec.GetSelection()),
+		work: work, job: history.DescribeJob("", spec),
 	}
 	for index, location := range spec.GetDestinations() {
 		if _, isDirectory := storeurl.GetDirectory(location.GetUrl()); isDirectory {
@@ -86,7 +93,8 @@ const (
 )
 
 // reconcileEntries decides again at the destinations of masks, which is indexed like entries.
-// Before a key fails in a bucket, the receipts of the directories above and below that destination are searched too.
+// Before a key fails in a bucket, the receipts of the directories above and below that destination are searched too,
+// and in any store the sender's record.
 func (r *Reconciler) reconcileEntries(ctx context.Context, entries []manifest.Entry, masks []uint32, current stage,
 ) (StagedParts, error) {
 	request := &wire.InspectObjectsRequest{}
@@ -112,15 +120,19 @@ func (r *Reconciler) reconcileEntries(ctx context.Context, entries []manifest.En
 	}
 	request.SearchesOtherRoots = true
 	replies, err := r.inspectDestinations(ctx, entries, searchMasks, request)
+	if err == nil {
+		err = r.applyReplies(ctx, entries, searchMasks, replies, current)
+	}
 	if err != nil {
 		return nil, err
 	}
-	return staged, r.applyReplies(ctx, entries, searchMasks, replies, current)
+	return staged, r.applySendersRecord(ctx, entries, masks, request, current)
 }
 
 // inspectDestinations sends each destination a copy of request with the entries whose element of masks has it.
+// recorded, if given, holds the sender's receipts of each destination.
 func (r *Reconciler) inspectDestinations(ctx context.Context, entries []manifest.Entry, masks []uint32,
-	request *wire.InspectObjectsRequest,
+	request *wire.InspectObjectsRequest, recorded ...[]receipt.Receipt,
 ) (StagedParts, error) {
 	replies := make(StagedParts, len(r.destinations))
 	return replies, pipeline.VisitIndexes(ctx, len(replies), len(replies), func(ctx context.Context, index int) error {
@@ -137,6 +149,10 @@ func (r *Reconciler) inspectDestinations(ctx context.Context, entries []manifest
 		}
 		request := proto.CloneOf(request)
 		request.Segment = manifest.EncodeEntries(selected)
+		if recorded != nil {
+			slices.SortFunc(recorded[index], func(a, b receipt.Receipt) int { return strings.Compare(a.Key, b.Key) })
+			request.SendersReceipts = receipt.Encode(recorded[index])
+		}
 		request.SearchesOtherRoots = request.SearchesOtherRoots || r.directoryMask&(1<<index) != 0
 		response, err := r.destinations[index].InspectObjects(ctx, request)
 		if err != nil {

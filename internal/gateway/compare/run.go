@@ -163,7 +163,8 @@ func Run(ctx context.Context, config Config) (final *wire.ListCheckpoint, err er
 	if config.EmitSample != nil && len(config.Checkpoint.GetLastKey()) == 0 && config.ChecksumList == nil {
 		batches = config.sampleBatches(batches)
 	}
-	reconciler := NewReconciler(config.spec, config.Source, config.Destinations, config.Layout, config.HashMemory)
+	reconciler := NewReconciler(config.spec, config.Source, config.Work, config.Destinations, config.Layout,
+		config.HashMemory)
 	matched := config.refuseLinksIntoDestinations(config.matchInventories(batches))
 	ranges := pipeline.Map(matched, config.scaleWindow(maxPendingRangeCount),
 		func(ctx context.Context, matched *keyRange) (_ *keyRange, err error) {

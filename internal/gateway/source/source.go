@@ -126,8 +126,8 @@ func (s *Source) openStores() (*stores, error) {
 	if err := errors.Join(sourceErr, workErr); err != nil {
 		return nil, err
 	}
-	reconciler := compare.NewReconciler(s.config.Assignment.GetSpec(), source, s.getListingDestinations(), s.layout,
-		s.config.MemoryLimit)
+	reconciler := compare.NewReconciler(s.config.Assignment.GetSpec(), source, work, s.getListingDestinations(),
+		s.layout, s.config.MemoryLimit)
 	return &stores{source, work, reconciler}, nil
 }
 

@@ -84,6 +84,7 @@ func TestFileKeepsEveryField(t *testing.T) {
 	decoded, err := decodeFile(expected.encode())
 	require.NoError(t, err)
 	require.Equal(t, expected, decoded)
+	require.Equal(t, store.Attributes{"t": "text/plain", "-x": ""}, decoded.entries[0].Attributes.Decode())
 }
 
 func TestEntriesWithLargeAttributesSpanSeveralFiles(t *testing.T) {

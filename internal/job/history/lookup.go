@@ -133,6 +133,31 @@ type Match struct {
 	Time time.Time
 }
 
+// FindOutcome returns the change at the store of destination, whatever its index in the entry's job was.
+func (m Match) FindOutcome(destination Destination) (_ Outcome, isFound bool) {
+	for _, outcome := range m.Outcomes {
+		if destination.IsSameStore(m.Job.Destinations[outcome.DestinationIndex]) {
+			return outcome, true
+		}
+	}
+	return Outcome{}, false
+}
+
+// BuildReceipt returns the receipt of outcome, a delivery, without its AttributesHash.
+func (m Match) BuildReceipt(outcome Outcome) receipt.Receipt {
+	stored := receipt.Receipt{
+		Key: m.Key, Size: m.Size, Kind: m.Kind, Checksum: m.Checksum, SourceVersion: m.Version,
+		DestinationVersion: outcome.Version, JobID: m.Job.ID, SourceID: m.Job.SourceID, UnixSeconds: m.Time.Unix(),
+	}
+	switch outcome.Change {
+	case Reused:
+		stored.Flags = receipt.FlagReused
+	case Adopted:
+		stored.Flags = receipt.FlagAdopted
+	}
+	return stored
+}
+
 // A Lookup is the search for some keys, in the files that IsSelected accepts.
 type Lookup struct {
 	// Keys ascend.

@@ -100,6 +100,19 @@ func EncodeAttributes(attributes store.Attributes) EncodedAttributes {
 	return EncodedAttributes(encoded)
 }
 
+// Decode is the inverse of EncodeAttributes.
+func (a EncodedAttributes) Decode() store.Attributes {
+	if a == "" {
+		return nil
+	}
+	attributes := store.Attributes{}
+	for decoder := varfield.NewDecoder([]byte(a[1:])); decoder.CountUnreadBytes() > 0 && !decoder.HasFailed(); {
+		name := decoder.ReadString()
+		attributes[name] = decoder.ReadString()
+	}
+	return attributes
+}
+
 // A Destination is a recipient as its job named it.
 type Destination struct {
 	Partner, Region, URL string
