@@ -26,7 +26,11 @@ var (
 	jobCount     = flag.Int("jobs", 5000, "job count")
 	keyCount     = flag.Int("keys", 90_000_000, "approximate key count of all jobs")
 	hasChecksums = flag.Bool("checksums", true, "store checksums, which are most of the bytes")
-	hasOverlap   = flag.Bool("overlap", false, "add a file whose range covers all keys, so that a search sorts all of its rows")
+	hasOverlap   = flag.Bool(
+		"overlap",
+		false,
+		"add a file whose range covers all keys, so that a search sorts all of its rows",
+	)
 )
 
 func main() {
@@ -44,7 +48,13 @@ func main() {
 		return writeJob(ctx, work, index, int(float64(*keyCount)/weightSum/float64(index+1))+1)
 	})
 	if err == nil && *hasOverlap {
-		_, err = history.WriteEntries(ctx, work, buildJob(*jobCount), time.Now(), []history.Entry{buildEntry("a"), buildEntry("z")})
+		_, err = history.WriteEntries(
+			ctx,
+			work,
+			buildJob(*jobCount),
+			time.Now(),
+			[]history.Entry{buildEntry("a"), buildEntry("z")},
+		)
 	}
 	if err != nil {
 		log.Fatal(err)

@@ -91,7 +91,11 @@ func TestSenderKeepsTheProofOfEachDelivery(t *testing.T) {
 		"run/S1/old ghent " + second.ID + " deleted", "run/S1/old seoul " + second.ID + " deleted",
 		"run/S1/reads ghent " + first.ID + " copied", "run/S1/reads seoul " + first.ID + " copied",
 	}, f.listHistory("S1/"))
-	require.Equal(t, []string{"run/S2/new ghent " + second.ID + " copied"}, f.listHistory("/run/S2/n*", "--since", "2020-01-01"))
+	require.Equal(
+		t,
+		[]string{"run/S2/new ghent " + second.ID + " copied"},
+		f.listHistory("/run/S2/n*", "--since", "2020-01-01"),
+	)
 	require.Empty(t, f.listHistory("S2/", "--partner", "seoul"))
 	require.Empty(t, f.listHistory("**", "--since", "2200-01-01"))
 	require.Contains(t, f.cli.RunCommand(f.ctx, "history", "=*", "--format", "csv").Stdout, "\n'=run\\x1b[2J,ghent,")

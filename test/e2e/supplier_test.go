@@ -113,3 +113,15 @@ func TestObjectWithoutARecordComesFromTheSource(t *testing.T) {
 	result := f.cli.RunCommand(f.ctx, f.buildCopyArguments("--supplier", f.supplier, "--max-cost", "1", "--dry-run")...)
 	require.Contains(t, result.Stderr, "supplies nobody")
 }
+
+func TestResumedJobTakesItsSuppliersFromTheNewCommand(t *testing.T) {
+	f := newSupplierFixture(t, map[string]int{"reads": 400_000})
+	require.NoError(t, f.cli.ChangeLink(f.ctx, "*", destinationRegions[0], "--cut"))
+	paused := fetchDocument[harness.Job](f.fixture, 0, "cp", sourceRegion+"="+f.source, f.supplier,
+		destinationRegions[0]+"="+f.destinations[1], "--max-cost", "1", "--detach")
+	fetchDocument[harness.Job](f.fixture, 0, "job", "pause", paused.ID)
+	require.NoError(t, f.cli.ChangeLink(f.ctx, "*", destinationRegions[0], "--heal"))
+	job, statuses := f.addPartner("--max-cost", "1")
+	require.Equal(t, paused.ID, job.ID)
+	require.Equal(t, map[string]string{"reads": "reused"}, statuses)
+}

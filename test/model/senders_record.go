@@ -95,7 +95,9 @@ func (w *world) checkSendersRecord(ended endedJob) {
 			isChange := status == report.StatusCopied || status == report.StatusReused || status == report.StatusAdopted ||
 				status == report.StatusDeleted
 			if isChange && !slices.ContainsFunc(rowsByPath[changed], func(row record.Row) bool {
-				return row.Change.IsConfirmed() && row.Change.IsDeletion() == (status == report.StatusDeleted)
+				// A deletion precedes its record, and only a later listing confirms one whose reply was lost.
+				mayBeUnconfirmed := status == report.StatusDeleted && ended.job.GetState() != hopcopyv1.JobState_JOB_STATE_DONE
+				return (row.Change.IsConfirmed() || mayBeUnconfirmed) && row.Change.IsDeletion() == (status == report.StatusDeleted)
 			}) {
 				w.model.AddViolation("report without history", "%s is %s", changed, status)
 			}

@@ -190,9 +190,13 @@ func PrintJobSummary(output io.Writer, job *hopcopyv1.Job) {
 			fmt.Fprintf(output, "  delivered\t%s\n", DescribeProgress(progress))
 		}
 		if reused := progress.GetBytesReused(); reused > 0 {
-			fmt.Fprintf(output, "  reused\t%s (%v, %.1f%% of what it lacked) from other keys, without sending them\n",
-				FormatObjectCount(progress.GetObjectsReused()), units.Bytes(reused),
-				100*float64(reused)/float64(progress.GetBytesNeeded()))
+			fmt.Fprintf(
+				output,
+				"  reused\t%s (%v, %.1f%% of what it lacked) from other keys or a supplier, without sending them\n",
+				FormatObjectCount(progress.GetObjectsReused()),
+				units.Bytes(reused),
+				100*float64(reused)/float64(progress.GetBytesNeeded()),
+			)
 		}
 		printDeliveryDetails(output, job, index)
 		if len(shares) > 1 {

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/job/history"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
+	"github.com/hopcopy/hopcopy/internal/store"
 )
 
 // A proof is what the sender's record says of one key at one destination.
@@ -21,6 +23,8 @@ type proof struct {
 	delivery receipt.Receipt
 	// deletionSeconds is when the reported job deleted the copy, or zero.
 	deletionSeconds int64
+	// unconfirmedVersion, unless it is empty, is a source version that may have replaced each older delivery.
+	unconfirmedVersion store.Version
 }
 
 func (p *proof) hasChecksum() bool { return p.delivery.Checksum != checksum.Digest{} }
@@ -96,11 +100,16 @@ func lookupProofs(ctx context.Context, record *history.Index, destinations []des
 // addMatch adds an entry of the record to known, which has the newer ones.
 func (d destination) addMatch(entry *manifest.Entry, match history.Match, known *proof) {
 	own := history.DescribeDestination(d.job.GetSpec().GetDestinations()[d.index])
-	isSelectedVersion := d.isRemoved(entry) || entry.Version == match.Version || entry.Version.Extends(match.Version)
+	isSelectedVersion := entry.Version == match.Version || entry.Version.Extends(match.Version)
+	if d.isRemoved(entry) {
+		isSelectedVersion = known.unconfirmedVersion == "" || known.unconfirmedVersion == match.Version
+	}
 	switch outcome, isFound := match.FindOutcome(own); {
 	case !isFound:
 	case outcome.Change == history.Deleted && match.Job.ID == d.job.GetId():
 		known.deletionSeconds = match.Time.Unix()
+	case outcome.Change == history.UnconfirmedCopy:
+		known.unconfirmedVersion = cmp.Or(known.unconfirmedVersion, match.Version)
 	case outcome.Change.IsDelivery() && isSelectedVersion && known.delivery.Key == "":
 		known.delivery = match.BuildReceipt(outcome)
 	}

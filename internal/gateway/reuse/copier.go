@@ -212,7 +212,8 @@ func (o *objectCopy) copyParts(ctx context.Context, origin store.Object) (versio
 	// The parts are unverified until all are read, so they must not share their upload with those of a transfer.
 	upload.Source.Version = upload.Source.Version.AppendOrigin(origin)
 	upload.MD5 = o.MD5
-	if reporter, isSupported := o.target.(store.MD5Reporter); isSupported && o.StoresMD5 && o.Supplier == nil && len(o.MD5) == 0 {
+	if reporter, isSupported := o.target.(store.MD5Reporter); isSupported && o.StoresMD5 && o.Supplier == nil &&
+		len(o.MD5) == 0 {
 		if upload.MD5, err = reporter.ReadMD5(ctx, origin); err != nil {
 			return "", o.convertReadError(o.target, err)
 		}

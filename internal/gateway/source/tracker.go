@@ -141,7 +141,8 @@ func (t *tracker) recordAttributes(entryIndex int, attributes store.Attributes) 
 	}
 }
 
-// recordAttempt must precede a request that publishes the entry at the destinations of mask.
+// recordAttempt must precede a request that publishes the entry at the destinations of mask. Even an error of that
+// request may follow an attempt that the store has applied.
 func (t *tracker) recordAttempt(entryIndex int, mask uint32) { t.attemptMasks[entryIndex].Or(mask) }
 
 // clearAttempt records that the destinations of mask have published nothing.
@@ -189,9 +190,6 @@ func (t *tracker) recordError(entryIndex int, mask uint32, err error) {
 	mask &= t.entries[entryIndex].GetNeedMask()
 	switch outcome.ClassifyError(err) {
 	case outcome.ObjectFailed:
-		if outcome.HasDestination(err) { // That store has refused the key. A conflict may be with an earlier attempt.
-			t.clearAttempt(entryIndex, mask)
-		}
 		t.failEntry(entryIndex, mask, err)
 	case outcome.Conflict:
 		t.retryCause = err

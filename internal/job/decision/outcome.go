@@ -32,7 +32,8 @@ type Status string
 const (
 	// StatusCopied means that the job sent and verified the object.
 	StatusCopied Status = "copied"
-	// StatusReused means that the job copied and verified the content from another key of the destination.
+	// StatusReused means that the job copied and verified the content from another key of the destination, or from a
+	// supplier.
 	StatusReused Status = "reused"
 	// StatusAdopted means that the job found the right content in place, and wrote only a receipt.
 	StatusAdopted Status = "adopted"

@@ -72,6 +72,7 @@ func TestParseNamesTheLineOfAnError(t *testing.T) {
 		{`"- **"]`, `"**"]`, `line 12: rule 2 of the filter: found "**"`},
 		{`"+ S1/", "- **"`, `"- **", "+ S1/"`, "line 12: the filter: --include 'S1/' can never apply"},
 		{`filter = ["+ S1/"`, `filters = ["+ S1/"`, `line 12: partner seoul has the unknown key "filters"`},
+		{`filter = ["+ S1/"`, "supplies = 1\n" + `filter = ["+ S1/"`, "line 12: supplies must be true or false"},
 		{`destination = "azure`, `# "azure`, "line 10: partner seoul has no destination"},
 		{`"aws:us-west-2=s3://lab/runs"`, "3", "line 1: source must be a string"},
 		{"0.000001", "2027-01-01", "line 2: max_cost must be a string, a number"},
@@ -81,4 +82,10 @@ func TestParseNamesTheLineOfAnError(t *testing.T) {
 		_, err := Parse(strings.NewReader(strings.Replace(valid, test.old, test.replacement, 1)))
 		require.ErrorContains(t, err, test.expected)
 	}
+}
+
+func TestPartnerMaySupplyOthers(t *testing.T) {
+	file, err := Parse(strings.NewReader(strings.Replace(exampleFile, "zürich-2", "zurich", 1) + "supplies = true\n"))
+	require.NoError(t, err)
+	require.Equal(t, []bool{false, true}, []bool{file.Partners[0].Supplies, file.Partners[1].Supplies})
 }

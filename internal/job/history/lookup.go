@@ -58,7 +58,10 @@ func NewIndex(work store.Metadata, sourceID receipt.SourceID) *Index {
 func (x *Index) getListing(ctx context.Context, directory string) *listing {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	found := &listing{directory, concurrent.CacheResult(func() ([]fileBlock, error) { return x.listBlocks(ctx, directory) })}
+	found := &listing{
+		directory,
+		concurrent.CacheResult(func() ([]fileBlock, error) { return x.listBlocks(ctx, directory) }),
+	}
 	if index := slices.IndexFunc(x.listings, func(l *listing) bool { return l.directory == directory }); index >= 0 {
 		found = x.listings[index]
 		x.listings = slices.Delete(x.listings, index, index+1)

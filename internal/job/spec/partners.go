@@ -33,7 +33,9 @@ func validatePartners(spec *hopcopyv1.JobSpec) error {
 	}
 	if spec.GetSelection().GetDeliverOnce() &&
 		slices.ContainsFunc(spec.GetDestinations(), (*hopcopyv1.Location).GetSupplies) {
-		return errors.New("--supplier cannot be combined with --deliver-once, under which a destination may lack its deliveries")
+		return errors.New(
+			"--supplier cannot be combined with --deliver-once, under which a destination may lack its deliveries",
+		)
 	}
 	var names []string
 	for _, destination := range spec.GetDestinations() {

@@ -51,7 +51,12 @@ type Check struct {
 }
 
 // New returns a check whose requests use ctx. Gateways share their records below parentDirectory in work.
-func New(ctx context.Context, source store.BlockReader, upload store.Upload, work store.Metadata, parentDirectory string,
+func New(
+	ctx context.Context,
+	source store.BlockReader,
+	upload store.Upload,
+	work store.Metadata,
+	parentDirectory string,
 ) *Check {
 	identity := checksum.HashObject(fmt.Appendf(nil, "%x %x %d",
 		upload.Source.Key, upload.Source.Version, upload.PartSize))
