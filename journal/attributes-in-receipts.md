@@ -19,12 +19,16 @@ An edit of metadata keeps the ETag on S3, and the generation on Cloud Storage, s
 | Read them if the version differs, or the modification time follows the receipt's | None for a replacement, whose inspection has the time. One `HEAD` for a deletion | Chosen |
 | Compare the times in the inventory too | None | With clock skew, unchanged keys would be inspected again, and no data is at risk while the source is unchanged |
 
-## Limits
+## Four gaps, and what closed them
 
-- An edit that keeps the version is missed if it precedes the receipt, or follows it by less than the lag of the bucket's clock.
-- No store has a condition on attributes that all three providers share, so an edit between the comparison and the write is lost.
-- A copy of a file has no hash. Its content type depends on the gateway's `mime.types`, and the manual defines its content as the bytes.
-- A receipt of an earlier release has no hash, and keeps the earlier inference: other attributes under an unchanged source version are an edit.
+| Gap | Rule | Rejected |
+|---|---|---|
+| An edit between the listing and the write, which can be hours | The writer looks up each key that it replaces anyway. If that shows a time after the start of the pass, the receipt's hash is compared again. It adds no request otherwise | A `HEAD` of its own before each write doubles the latency of a replacement. A conflict on the time alone fails a key whose ETag a fence has restored |
+| A copy of a file has no hash, because its content type depends on the gateway's `mime.types` | A receipt without a hash accepts, in an object that is modified after it, only what an upload of a file gets: the guessed content type and a time | Sending the content type with each file costs an allocation on the main path, and covers no earlier receipt |
+| A receipt of an earlier release has no hash | The same rule, unless the source still has that version to compare with | A tolerance for clock skew misses the edits within it. Without one, a bucket whose clock is ahead fails such copies by name once |
+| A server that keeps the ETag and the time, or an edit during the request | None. It is an assumption of `docs/guarantees.md`, pinned by `assumption-no-edit-of-metadata-during-a-write` and `TestEditOfAttributesIsFoundByItsVersionOrItsTime` | Reading always, as above |
+
+An edited copy of a file is not adopted although its bytes are equal, because the new receipt would let the next job overwrite the edit.
 
 ## Tests
 

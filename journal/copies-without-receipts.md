@@ -38,3 +38,16 @@ A copy that replaced one with a receipt still counts as edited until a job has c
 
 In 1,600 new histories, one. A job rewrote the tombstone of a sentinel that an earlier job had withdrawn, with its `FlagDeleting`, and after a pause reported the deletion as its own.
 That was possible before, if the source lost the sentinel during the pause. The flag is now cleared in another job's tombstone.
+
+Later seeds found two more. A job that deferred a key which it had written without a receipt was complete, so nothing kept its evidence; such a job now stays in `unfinished/` as a writer only.
+And an excluded sentinel that one destination lacked got a retirement and a withdrawal in one segment.
+
+## Own writes that were counted as `adopted`
+
+A tester saw 23 in Azure after gateway kills. Nine jobs to Azurite and a Cloud Storage server, of 400 to 600 objects with up to 30 lost gateways, gave none, so that run's cause is not known.
+Removing all receipts of a job and marking it unfinished then tested the evidence for nine kinds of attributes and six of objects. Two causes remain:
+
+| Cause | Effect |
+|---|---|
+| The job lists again, as after a pause, and finds its write without a receipt | `adopted`, with the flag of an own copy. It is replaced and deleted as usual |
+| Metadata of about 2 KB leaves no room for `hopcopysource`, in any bucket | **A bug**: the copy was never deleted, and failed as foreign if the source changed before its adoption. Such objects now get intents |

@@ -17,3 +17,9 @@ An earlier attempt put a hash into the version and gave up: each read confirmed 
 
 Each listing reads all of a tmpfs source, excluded files too: 8.2, 12.1 and 11.4 GB/s for one file of 1 GB on 4 cores of a loaded AMD EPYC.
 Each read adds a CRC. The first job after the upgrade compares every file once, because the versions are new. Other file systems are unaffected.
+
+## The first job after the upgrade
+
+That job reported every copy as `adopted`, which the manual defines as another program's object that is never deleted. A run with b480bf6a's binary showed that only the word
+was wrong: `--delete` removed them. Accepting the old version without a comparison would miss an edit through a mapping before the upgrade. So the job still compares, and
+counts an equal copy as `unchanged` if its receipt names the same status of the file. A `touch` stays `adopted`, because the job does set the copy's time.

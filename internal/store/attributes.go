@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"mime"
+	"path"
 	"strings"
 	"time"
 
@@ -16,6 +17,8 @@ const (
 	// UploadTimeAttribute replaces a ModTimeAttribute that a job has added: the time at which an original without one was
 	// uploaded. It is no difference between two objects.
 	UploadTimeAttribute = "u"
+	// MD5Attribute is the user metadata in which rclone keeps the MD5 of an upload of several parts.
+	MD5Attribute = "-md5chksum"
 	// ContentTypeAttribute is Content-Type.
 	ContentTypeAttribute = "t"
 	// DispositionAttribute is Content-Disposition.
@@ -80,12 +83,47 @@ func (a Attributes) ComputeHash() uint64 {
 		sum = xxhash.Sum64String(modTime.String())
 	}
 	for name, value := range a {
-		isDefault := name == ContentTypeAttribute && (value == "application/octet-stream" || value == "binary/octet-stream")
+		isDefault := name == ContentTypeAttribute && isDefaultContentType(value)
 		if !isDefault && name != UploadTimeAttribute && (name != ModTimeAttribute || !hasModTime) {
 			sum += xxhash.Sum64String(name + "\x00" + EncodeHeaderValue(name, value))
 		}
 	}
 	return sum | 1
+}
+
+// MaxAttributeBytes is S3's limit on the attributes of an object, which a copy keeps in every bucket.
+const MaxAttributeBytes = 2048
+
+// MayDisplaceProvenance reports whether a copy with these attributes may have no room for the evidence of its writer.
+func (a Attributes) MayDisplaceProvenance() bool {
+	const maxProvenanceBytes = 256
+	totalBytes := 0
+	for name, value := range a {
+		totalBytes += len(name) + len(EncodeHeaderValue(name, value))
+	}
+	return totalBytes > MaxAttributeBytes-maxProvenanceBytes
+}
+
+// GuessContentType returns the media type that the copy of a file gets, or "".
+func GuessContentType(key string) string {
+	mediaType, _, _ := strings.Cut(mime.TypeByExtension(path.Ext(key)), ";")
+	return mediaType
+}
+
+// MatchesFileUpload reports whether the attributes are only those that hopcopy or rclone gives to a file's copy at key.
+func (a Attributes) MatchesFileUpload(key string) bool {
+	for name, value := range a {
+		mediaType, _, _ := strings.Cut(value, ";")
+		isGuessed := name == ContentTypeAttribute && (mediaType == GuessContentType(key) || isDefaultContentType(value))
+		if !isGuessed && name != ModTimeAttribute && name != UploadTimeAttribute && name != MD5Attribute {
+			return false
+		}
+	}
+	return true
+}
+
+func isDefaultContentType(value string) bool {
+	return value == "application/octet-stream" || value == "binary/octet-stream"
 }
 
 // HashForCopy returns the ComputeHash of a copy in a bucket of source, which has these attributes. It returns zero if

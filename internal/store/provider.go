@@ -132,6 +132,15 @@ func (v Version) Extends(recorded Version) bool {
 	return recorded != "" && strings.HasPrefix(string(v), string(recorded)+RevisionSeparator)
 }
 
+// SuffixSeparator separates the status of a source file from what its Version covers beyond that.
+const SuffixSeparator = "."
+
+// Refines reports whether v is recorded with further suffixes, which release b480bf6a and earlier ones omit.
+// Unlike with Extends, the content may differ.
+func (v Version) Refines(recorded Version) bool {
+	return recorded != "" && strings.HasPrefix(string(v), string(recorded)+SuffixSeparator)
+}
+
 // originSeparator precedes the origin in the Version of an Upload that is copied within a destination.
 const originSeparator = " from "
 

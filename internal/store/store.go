@@ -136,7 +136,12 @@ type WholeObject struct {
 	KeepsExisting bool
 	// ReplaceableVersion is the only version that a publication with KeepsExisting replaces. If it is empty, none is.
 	ReplaceableVersion Version
+	IsEdited           EditCheck
 }
+
+// An EditCheck reports whether existing, which has the version to replace, has been edited all the same. A Writer whose
+// versions do not cover attributes calls it, unless it is nil, just before the write, and keeps an edited object.
+type EditCheck func(ctx context.Context, existing Object) (bool, error)
 
 // A PublishGuard delays the publication of content with the given checksum until it returns. A Writer calls it as late
 // as possible, and may call it repeatedly. Its error fails the Writer's call, and leaves the object unpublished.
@@ -163,10 +168,11 @@ type Upload struct {
 	Attributes Attributes
 	// PartSize is a power of two. Only the last part is shorter.
 	PartSize units.Bytes
-	// Guard, KeepsExisting and ReplaceableVersion are as in WholeObject, and are set for CompleteUpload only.
+	// Guard, KeepsExisting, ReplaceableVersion and IsEdited are as in WholeObject, and are set for CompleteUpload only.
 	Guard              PublishGuard
 	KeepsExisting      bool
 	ReplaceableVersion Version
+	IsEdited           EditCheck
 	// MD5 is that of the whole content, or nil if it is unknown. It is set for CompleteUpload only.
 	MD5 []byte
 }

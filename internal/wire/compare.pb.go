@@ -428,6 +428,8 @@ type InspectObjectsRequest struct {
 	Segment []byte `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
 	// If set, the transfer may have started, and the response includes the staged parts of this layout.
 	Layout *PartLayout `protobuf:"bytes,2,opt,name=layout,proto3" json:"layout,omitempty"`
+	// The start of the pass, which the destination sets.
+	PassStartUnixNanos int64 `protobuf:"varint,800,opt,name=pass_start_unix_nanos,json=passStartUnixNanos,proto3" json:"pass_start_unix_nanos,omitempty"`
 	// If set, the response holds only the entries that the destination could not publish, each with its failure.
 	CheckOnly bool `protobuf:"varint,3,opt,name=check_only,json=checkOnly,proto3" json:"check_only,omitempty"`
 	// If set, the receipts in the directories above and below the destination's root count too.
@@ -480,6 +482,13 @@ func (x *InspectObjectsRequest) GetLayout() *PartLayout {
 		return x.Layout
 	}
 	return nil
+}
+
+func (x *InspectObjectsRequest) GetPassStartUnixNanos() int64 {
+	if x != nil {
+		return x.PassStartUnixNanos
+	}
+	return 0
 }
 
 func (x *InspectObjectsRequest) GetCheckOnly() bool {
@@ -651,6 +660,8 @@ type InspectedObject struct {
 	AttributesHash uint64 `protobuf:"fixed64,9,opt,name=attributes_hash,json=attributesHash,proto3" json:"attributes_hash,omitempty"`
 	// Those of its attributes that the source may lack although the copy is right.
 	OptionalAttributes map[string][]byte `protobuf:"bytes,12,rep,name=optional_attributes,json=optionalAttributes,proto3" json:"optional_attributes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The receipt of the object names the source version without the suffixes of store.Version.Refines.
+	HasRefinedSource bool `protobuf:"varint,801,opt,name=has_refined_source,json=hasRefinedSource,proto3" json:"has_refined_source,omitempty"`
 	// The object is archived and has no receipt, but its metadata says that it is a copy of the source version.
 	IsArchivedCopy bool `protobuf:"varint,13,opt,name=is_archived_copy,json=isArchivedCopy,proto3" json:"is_archived_copy,omitempty"`
 	// With is_archived_copy: the result of store.DescribeProviderCRC, because an edit may have kept that metadata.
@@ -785,6 +796,13 @@ func (x *InspectedObject) GetOptionalAttributes() map[string][]byte {
 		return x.OptionalAttributes
 	}
 	return nil
+}
+
+func (x *InspectedObject) GetHasRefinedSource() bool {
+	if x != nil {
+		return x.HasRefinedSource
+	}
+	return false
 }
 
 func (x *InspectedObject) GetIsArchivedCopy() bool {
@@ -1032,10 +1050,11 @@ const file_wire_compare_proto_rawDesc = "" +
 	"mountNames\"?\n" +
 	"\rReceiptedKeys\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\fR\asegment\x12\x14\n" +
-	"\x05flags\x18\x02 \x03(\rR\x05flags\"\xde\x01\n" +
+	"\x05flags\x18\x02 \x03(\rR\x05flags\"\x92\x02\n" +
 	"\x15InspectObjectsRequest\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\fR\asegment\x12.\n" +
-	"\x06layout\x18\x02 \x01(\v2\x16.hopcopy.v1.PartLayoutR\x06layout\x12\x1d\n" +
+	"\x06layout\x18\x02 \x01(\v2\x16.hopcopy.v1.PartLayoutR\x06layout\x122\n" +
+	"\x15pass_start_unix_nanos\x18\xa0\x06 \x01(\x03R\x12passStartUnixNanos\x12\x1d\n" +
 	"\n" +
 	"check_only\x18\x03 \x01(\bR\tcheckOnly\x120\n" +
 	"\x14searches_other_roots\x18\x04 \x01(\bR\x12searchesOtherRoots\x12*\n" +
@@ -1052,7 +1071,7 @@ const file_wire_compare_proto_rawDesc = "" +
 	"\aobjects\x18\x01 \x03(\v2\x1b.hopcopy.v1.InspectedObjectR\aobjects\x12\"\n" +
 	"\n" +
 	"free_bytes\x18\x0f \x01(\x03H\x00R\tfreeBytes\x88\x01\x01B\r\n" +
-	"\v_free_bytes\"\xc6\x06\n" +
+	"\v_free_bytes\"\xf5\x06\n" +
 	"\x0fInspectedObject\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04copy\x18\n" +
@@ -1069,7 +1088,8 @@ const file_wire_compare_proto_rawDesc = "" +
 	"\x0ehas_other_mode\x18\x06 \x01(\bR\fhasOtherMode\x12\x18\n" +
 	"\afailure\x18\a \x01(\tR\afailure\x12'\n" +
 	"\x0fattributes_hash\x18\t \x01(\x06R\x0eattributesHash\x12d\n" +
-	"\x13optional_attributes\x18\f \x03(\v23.hopcopy.v1.InspectedObject.OptionalAttributesEntryR\x12optionalAttributes\x12(\n" +
+	"\x13optional_attributes\x18\f \x03(\v23.hopcopy.v1.InspectedObject.OptionalAttributesEntryR\x12optionalAttributes\x12-\n" +
+	"\x12has_refined_source\x18\xa1\x06 \x01(\bR\x10hasRefinedSource\x12(\n" +
 	"\x10is_archived_copy\x18\r \x01(\bR\x0eisArchivedCopy\x12!\n" +
 	"\farchived_crc\x18\x11 \x01(\tR\varchivedCrc\x12I\n" +
 	"\x11archived_checksum\x18\xbc\x05 \x01(\v2\x1b.hopcopy.v1.ContentChecksumR\x10archivedChecksum\x12-\n" +

@@ -48,3 +48,28 @@ func TestCopyWhoseMetadataWasEditedIsKept(t *testing.T) {
 	requireStatuses(1, map[string]string{"edited": "failed", "rewritten": "adopted"})
 	requireStatuses(0, map[string]string{"edited": "copied", "rewritten": "unchanged"}, "--existing", "replace")
 }
+
+func TestCopyOfAFileWhoseMetadataWasEditedIsKept(t *testing.T) {
+	f := newFixture(t)
+	b := f.startProxiedBucket("az")
+	keys := []string{"changed", "removed", "rewritten", "same"}
+	f.writeSourceKeys(keys...)
+	copyFiles := func(expectedExitCode int) map[string]string {
+		return f.getStatuses(
+			f.copyLocations(expectedExitCode, sourceRegion+"="+f.source, b.formatLocation("copy"), "--delete"), 1)
+	}
+	copyFiles(0)
+	for _, key := range keys {
+		metadata := map[string]string{"qc": "passed"}
+		if key == "rewritten" {
+			metadata = nil
+		}
+		require.NoError(t, b.direct.PutObject(f.ctx, "copy/"+key, []byte(key), metadata))
+	}
+	f.writeSourceFile("changed", []byte("new content"))
+	f.writeSourceFile("rewritten", []byte("new content"))
+	f.removeMatches(f.source, "removed")
+	require.Equal(t, map[string]string{
+		"changed": "failed", "removed": "removed_at_source", "rewritten": "copied", "same": "failed",
+	}, copyFiles(1))
+}

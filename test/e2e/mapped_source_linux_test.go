@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -13,6 +14,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
+	"github.com/hopcopy/hopcopy/internal/job/receipt"
+	"github.com/hopcopy/hopcopy/internal/store"
 )
 
 // mapTmpfsSource moves the source to tmpfs, and returns a mapping of its file "mapped" whose pages are all writable.
@@ -63,4 +66,33 @@ func TestFileOnTmpfsThatIsEditedThroughAMappingDuringTheJobFailsByName(t *testin
 			require.NoFileExists(t, filepath.Join(f.destinations[0], "mapped"))
 		})
 	}
+}
+
+// Release b480bf6a recorded the version of a file on tmpfs without its CRC.
+func TestFileOnTmpfsIsUnchangedAfterAReceiptWithoutItsCRC(t *testing.T) {
+	f := newSingleDestinationFixture(t)
+	mapping := f.mapTmpfsSource(100)
+	mapping[0]++
+	f.writeSourceKeys("untouched")
+	f.runCopy(0, "--max-cost", "1")
+	paths, err := filepath.Glob(filepath.Join(f.destinations[0], ".hopcopy/receipts/*/*"))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+	content, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	receipts, err := receipt.Decode(content)
+	require.NoError(t, err)
+	for i := range receipts {
+		version, _, hasCRC := strings.Cut(string(receipts[i].SourceVersion), ".crc-")
+		require.True(t, hasCRC)
+		receipts[i].SourceVersion = store.Version(version)
+	}
+	require.NoError(t, os.WriteFile(paths[0], receipt.Encode(receipts), 0o644))
+
+	mapping[0]++
+	job := f.runCopy(0, "--max-cost", "1")
+	f.requireDone(job)
+	require.Equal(t, map[string]string{"mapped": "copied", "untouched": "unchanged"}, f.getStatuses(job, 0))
+	f.removeMatches(f.source, "untouched")
+	require.Equal(t, "deleted", f.getStatuses(f.runCopy(0, "--max-cost", "1", "--delete"), 0)["untouched"])
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // optionalAttributeNames holds the metadata that rclone adds to a copy, and the header that a source may not report.
-var optionalAttributeNames = []string{store.ModTimeAttribute, "-md5chksum", store.CacheControlAttribute}
+var optionalAttributeNames = []string{store.ModTimeAttribute, store.MD5Attribute, store.CacheControlAttribute}
 
 // hashAttributes describes the attributes of a copy, unless it or its source is a file, which has none.
 func (i *inspection) hashAttributes(ctx context.Context) error {

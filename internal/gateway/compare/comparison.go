@@ -70,6 +70,8 @@ func (c *comparison) decideCopies(ctx context.Context) error {
 			entry.Checksum, _ = c.getChecksum() // The comparison has computed it.
 			entry.HasReceiptChecksum = c.hasReceiptChecksum
 			entry.Decisions[index].AttributesHash = inspected.GetAttributesHash()
+			entry.Decisions[index].IsReverified = inspected.GetHasRefinedSource() && !facts.HasOtherMode &&
+				facts.Provenance != decision.ProvenanceForeign
 		}
 	}
 	return nil

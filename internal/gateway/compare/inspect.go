@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/base/units"
@@ -34,6 +35,8 @@ type inspection struct {
 	readErr error
 	// needsEvidence means that the receipt leaves open whether a job from this source wrote object.
 	needsEvidence bool
+	// hasEditedAttributes means that object has the bytes of a record, but not its attributes.
+	hasEditedAttributes bool
 }
 
 // InspectObjects describes the objects under the requested keys, from their receipts or by hashing them in place.
@@ -65,7 +68,7 @@ func (r *InventoryServer) InspectEntries(ctx context.Context, entries []manifest
 		all[i] = &inspection{InventoryServer: r, entry: &entries[i], result: results[i]}
 	}
 	err := r.visitInspections(ctx, all,
-		func(i *inspection, ctx context.Context) error { return i.locateContent(ctx, request.GetLayout()) })
+		func(i *inspection, ctx context.Context) error { return i.locateContent(ctx, request) })
 	if request.GetLayout() != nil {
 		r.discardTable() // The job has written receipts since the table was opened.
 	}
@@ -110,7 +113,8 @@ func listKeys(inspections []*inspection) []string {
 
 // locateContent lists parts before it stats the key, so an upload that completes in between is seen at least once.
 // A key whose lookup fails counts as absent, so that its write is conditional on that, or fails by name.
-func (i *inspection) locateContent(ctx context.Context, partLayout *wire.PartLayout) error {
+func (i *inspection) locateContent(ctx context.Context, request *wire.InspectObjectsRequest) error {
+	partLayout := request.GetLayout()
 	i.copy = decision.CopyAbsent
 	source := i.entry.Object
 	layout := manifest.DecodeLayout(partLayout)
@@ -127,12 +131,18 @@ func (i *inspection) locateContent(ctx context.Context, partLayout *wire.PartLay
 	case err != nil && partLayout != nil:
 		i.copy = decision.CopyUnknown
 	case err != nil:
-	case partLayout != nil && object.Version == i.entry.Decisions[0].Version:
+	case partLayout != nil && object.Version == i.entry.Decisions[0].Version &&
+		!IsModifiedSince(object, request.GetPassStartUnixNanos()):
 		i.copy = decision.CopyUnknown // The decision still holds, and another comparison would read both objects again.
 	default:
 		i.object, i.copy = object, decision.CopyUnrecorded
 	}
 	return err
+}
+
+// IsModifiedSince reports whether a bucket's object may have been edited from unixNanos on, unless that is zero.
+func IsModifiedSince(object store.Object, unixNanos int64) bool {
+	return object.Mode == 0 && unixNanos != 0 && object.ModTime.Unix() >= time.Unix(0, unixNanos).Unix()
 }
 
 // mergeParts joins adjacent parts. For a range entry it omits the parts of other ranges.
@@ -247,6 +257,7 @@ func (i *inspection) isSentinelAwaited(ctx context.Context) (bool, error) {
 func (i *inspection) compareSourceVersion() {
 	recorded := getCurrentSourceVersion(&i.stored)
 	i.result.HasSourceVersion = i.hasSizeOfSource() && isSameVersion(i.entry.Version, recorded)
+	i.result.HasRefinedSource = i.entry.Version.Refines(recorded)
 	i.result.Delivery = uint32(i.stored.GetDelivery(i.policy.JobID))
 	i.result.NeedsReceipt = recorded != i.entry.Version || i.policy.needsModeCheck(&i.stored)
 }
@@ -271,8 +282,12 @@ func (i *inspection) hasContentOf(ctx context.Context, record *receipt.Receipt) 
 			return false
 		}
 	}
+	if record.AttributesHash == 0 && i.entry.Mode == 0 && isSameVersion(i.entry.Version, record.SourceVersion) {
+		return true // The source object still has the attributes to compare with.
+	}
 	isEdited, err := record.HasEditedAttributes(ctx, i.destination, i.object)
 	i.readErr = cmp.Or(err, i.readErr)
+	i.hasEditedAttributes = i.hasEditedAttributes || isEdited
 	return !isEdited && err == nil
 }
 
@@ -311,6 +326,8 @@ func (i *inspection) describeContent(ctx context.Context) (err error) {
 		return i.describeArchivedObject(ctx)
 	case i.digest == checksum.Digest{}:
 		return nil
+	case i.hasEditedAttributes && i.entry.Mode != 0 && i.provenance > decision.ProvenanceForeign:
+		return nil // A file has no attributes that would differ, and an adoption would let the next job overwrite the edit.
 	}
 	if err := i.hashAttributes(ctx); err != nil {
 		return err

@@ -59,7 +59,7 @@ func (d *Destination) executeCall(
 	case *wire.DestinationRequest_RecordExpectations:
 		err = d.recordExpectations(ctx, target, pass, kind.RecordExpectations)
 	case *wire.DestinationRequest_InspectObjects:
-		reply.Inspection, err = d.inspectObjects(ctx, target, kind.InspectObjects)
+		reply.Inspection, err = d.inspectObjects(ctx, target, pass, kind.InspectObjects)
 	case *wire.DestinationRequest_CompleteUpload:
 		err = d.completeUpload(ctx, pass, kind.CompleteUpload, reply)
 	case *wire.DestinationRequest_AbortUpload:
@@ -115,7 +115,8 @@ func (d *Destination) splitKeys(ctx context.Context, target store.Store, request
 	return encoded, err
 }
 
-func (d *Destination) inspectObjects(ctx context.Context, target store.Store, request *wire.InspectObjectsRequest,
+func (d *Destination) inspectObjects(
+	ctx context.Context, target store.Store, pass *wire.Pass, request *wire.InspectObjectsRequest,
 ) (response *wire.InspectObjectsResponse, err error) {
 	if request.GetLayout() == nil {
 		response, err = d.getInventoryServer(target).InspectObjects(ctx, request)
@@ -126,6 +127,7 @@ func (d *Destination) inspectObjects(ctx context.Context, target store.Store, re
 		}
 		return response, err
 	}
+	request.PassStartUnixNanos = pass.GetStartUnixNanos()
 	// The transfer has started, so the answer stays valid only if lost gateways are fenced first.
 	err = d.writers.useWriter(ctx, func(store.Writer) (err error) {
 		response, err = d.getInventoryServer(target).InspectObjects(ctx, request)

@@ -25,8 +25,8 @@ func (d *Destination) completeUpload(ctx context.Context, pass *wire.Pass, reque
 	if err := d.checkPublication(ctx, pass, upload.Source.Key); err != nil {
 		return err
 	}
-	published := publication{&upload.Source, &upload.KeepsExisting, &upload.ReplaceableVersion}
-	if err := d.applyCondition(ctx, reference.GetCondition(), published); err != nil {
+	published := publication{&upload.Source, &upload.KeepsExisting, &upload.ReplaceableVersion, &upload.IsEdited}
+	if err := d.applyCondition(ctx, pass, reference.GetCondition(), published); err != nil {
 		return err
 	}
 	expected := reference.GetChecksum()

@@ -184,7 +184,7 @@ func (d *Destination) HandleChunk(ctx context.Context, pieces ...[]byte) ([]byte
 		err = d.runRequest(ctx, opened.Token, func(ctx context.Context) error {
 			return d.writers.useWriter(ctx, func(writer store.Writer) error {
 				d.guardObjects(writer, opened.Objects, opened.MayReplace, opened.Token.GetPass().GetStartUnixNanos())
-				if err := d.applyChunkConditions(ctx, opened.Objects, opened.Conditions); err != nil {
+				if err := d.applyChunkConditions(ctx, opened.Token.GetPass(), opened.Objects, opened.Conditions); err != nil {
 					return err
 				}
 				return d.putObjects(ctx, writer, opened.Token.GetPass(), opened.Objects, reply)

@@ -339,7 +339,7 @@ func (r retirer) deleteCopy(ctx context.Context, stored *receipt.Receipt, keptDe
 // checkAttributes returns store.ErrChanged if the object of stored has other attributes, which the condition of a
 // deletion does not cover.
 func (r retirer) checkAttributes(ctx context.Context, stored *receipt.Receipt) error {
-	if stored.AttributesHash == 0 {
+	if r.isDirectory {
 		return nil
 	}
 	object, err := r.target.Stat(ctx, stored.Key)

@@ -53,7 +53,8 @@ func (d *Destination) copyObject(ctx context.Context, target store.Store, pass *
 		request.StoresMD5 = storeurl.GetFeatures(
 			d.config.Assignment.GetSpec().GetDestinations()[d.config.Index].GetUrl(),
 		).StoresMD5
-		if needsIntent(writer, entry.Object, entry.MayReplace(), false) || needsIntent(writer, entry.Object, false, true) {
+		isForced := entry.MayReplace() || request.Attributes.MayDisplaceProvenance()
+		if needsIntent(writer, entry.Object, isForced, false) || needsIntent(writer, entry.Object, false, true) {
 			attributesHash := request.Attributes.HashForCopy(entry.Object)
 			request.Guard = d.buildUploadGuard(entry.Object, attributesHash, pass.GetStartUnixNanos())
 		}
@@ -61,8 +62,8 @@ func (d *Destination) copyObject(ctx context.Context, target store.Store, pass *
 			IsFromCopy:          entry.IsFromCopy,
 			ReplaceableVersions: map[uint32][]byte{uint32(d.config.Index): []byte(entry.Decisions[0].Version)},
 		}
-		published := publication{&request.Source, &request.KeepsExisting, &request.ReplaceableVersion}
-		if err := d.applyCondition(ctx, condition, published); err != nil {
+		published := publication{&request.Source, &request.KeepsExisting, &request.ReplaceableVersion, &request.IsEdited}
+		if err := d.applyCondition(ctx, pass, condition, published); err != nil {
 			return err
 		}
 		version, err := d.copier.CopyObject(ctx, target, writer, request)

@@ -46,6 +46,7 @@ type Request struct {
 	Guard              store.PublishGuard
 	KeepsExisting      bool
 	ReplaceableVersion store.Version
+	IsEdited           store.EditCheck
 }
 
 // ReserveFunc blocks until size bytes of memory are available, and holds them until release is called.
@@ -196,7 +197,7 @@ func (o *objectCopy) copyWhole(ctx context.Context, origin store.Object) (versio
 		}
 		results, err := o.writer.PutObjects(ctx, []store.WholeObject{{
 			Source: o.Source, Attributes: o.Attributes, Checksum: o.Checksum, Content: content,
-			Guard: o.Guard, KeepsExisting: o.KeepsExisting, ReplaceableVersion: o.ReplaceableVersion,
+			Guard: o.Guard, KeepsExisting: o.KeepsExisting, ReplaceableVersion: o.ReplaceableVersion, IsEdited: o.IsEdited,
 		}})
 		if err != nil {
 			return err
@@ -219,7 +220,7 @@ func (o *objectCopy) copyParts(ctx context.Context, origin store.Object) (versio
 		}
 	}
 	if err = o.stageParts(ctx, upload, origin); err == nil {
-		upload.KeepsExisting, upload.ReplaceableVersion = o.KeepsExisting, o.ReplaceableVersion
+		upload.KeepsExisting, upload.ReplaceableVersion, upload.IsEdited = o.KeepsExisting, o.ReplaceableVersion, o.IsEdited
 		upload.Guard = func(ctx context.Context, digest checksum.Digest) error {
 			if digest != o.Checksum {
 				return &store.ObjectError{Key: o.Source.Key, Err: ErrOriginUnusable}

@@ -37,6 +37,8 @@ type tracker struct {
 	planned [][]decision.Decision
 	// attributeHashes holds, by entry index, the result of HashForCopy once the source object has been read.
 	attributeHashes []atomic.Uint64
+	// mayLackProvenance means that MayDisplaceProvenance was true for an entry of the segment.
+	mayLackProvenance atomic.Bool
 	// attributes is indexed and set like attributeHashes.
 	attributes []atomic.Pointer[history.EncodedAttributes]
 	// attemptMasks holds, by entry index, the destinations that may have published the entry, whatever its decision says.
@@ -94,14 +96,14 @@ func (t *tracker) getPendingMask(entryIndex int) uint32 {
 	return t.entries[entryIndex].GetNeedMask()
 }
 
-// describeConditions returns whether one of the entries at entryIndexes may replace a key with a receipt, and their
-// conditions. Those are nil if each entry requires an absent key.
+// describeConditions returns whether one of the entries at entryIndexes needs an intent as if it replaced a key with a
+// receipt, and their conditions. Those are nil if each entry requires an absent key.
 func (t *tracker) describeConditions(entryIndexes ...int) (mayReplace bool, conditions []*wire.PublishCondition) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for i, entryIndex := range entryIndexes {
 		entry := &t.entries[entryIndex]
-		mayReplace = mayReplace || entry.MayReplace()
+		mayReplace = mayReplace || entry.MayReplace() || t.mayLackProvenance.Load()
 		var versions map[uint32][]byte
 		for index := range bitmask.IterateIndexes(entry.GetNeedMask()) {
 			if version := entry.Decisions[index].Version; version != "" {
@@ -136,6 +138,9 @@ func (t *tracker) pinDigest(pinned *checksum.Digest, digest checksum.Digest) err
 // recordAttributes must precede the publication of the entry.
 func (t *tracker) recordAttributes(entryIndex int, attributes store.Attributes) {
 	t.attributeHashes[entryIndex].Store(attributes.HashForCopy(t.entries[entryIndex].Object))
+	if attributes.MayDisplaceProvenance() {
+		t.mayLackProvenance.Store(true)
+	}
 	if attributes != nil {
 		t.attributes[entryIndex].Store(new(history.EncodeAttributes(attributes)))
 	}

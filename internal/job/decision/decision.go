@@ -154,6 +154,8 @@ type Decision struct {
 	KeepsMode bool
 	// ReliesOnReceipt means that only a receipt has shown the sentinel of a Withdraw to have the source's content.
 	ReliesOnReceipt bool
+	// IsReverified means that an Adopt only gives a copy the more precise version of its unchanged source file.
+	IsReverified bool
 	// IsExcluded means that the Reason of a removed key applies to one that the destination does not select.
 	IsExcluded bool
 	// Delivery is that of the receipt on which a Keep or a Check relies, or of a MissingCopy.

@@ -44,6 +44,7 @@ const (
 	decisionReliesOnReceipt
 	decisionHasAttributes
 	decisionIsExcluded
+	decisionIsReverified
 	reasonUnit
 )
 
@@ -196,7 +197,8 @@ func writeDecision(writer *recordfile.Writer, entry *Entry, index int) {
 		selectBit(decided.KeepsMode, decisionKeepsMode) | selectBit(decided.Version != "", decisionHasVersion) |
 		selectBit(decided.Cause != "", decisionHasCause) | selectBit(decided.ReliesOnReceipt, decisionReliesOnReceipt) |
 		selectBit(decided.Delivery != decision.NotDelivered, decisionHasDelivery) |
-		selectBit(decided.AttributesHash != 0, decisionHasAttributes) | selectBit(decided.IsExcluded, decisionIsExcluded))
+		selectBit(decided.AttributesHash != 0, decisionHasAttributes) | selectBit(decided.IsExcluded, decisionIsExcluded) |
+		selectBit(decided.IsReverified, decisionIsReverified))
 	if decided.AttributesHash != 0 {
 		writer.WriteUint(decided.AttributesHash)
 	}
@@ -222,6 +224,7 @@ func readDecision(reader *recordfile.Reader, entry *Entry, index int) {
 	decided.Reason = decision.Reason(flags / reasonUnit)
 	decided.IsNew, decided.KeepsMode = flags&decisionIsNew != 0, flags&decisionKeepsMode != 0
 	decided.ReliesOnReceipt, decided.IsExcluded = flags&decisionReliesOnReceipt != 0, flags&decisionIsExcluded != 0
+	decided.IsReverified = flags&decisionIsReverified != 0
 	if flags&decisionHasAttributes != 0 {
 		decided.AttributesHash = reader.ReadUint(math.MaxUint64)
 	}

@@ -55,9 +55,9 @@ type sentinelTracker struct {
 	emitFullSegments, emitAllSegments func() error
 	// minSplitBytes is a size up to which no sentinel has its own segments.
 	minSplitBytes units.Bytes
-	// deletedKey is the last released sentinel that is deleted, at the destinations of deletedMask.
-	deletedKey  string
-	deletedMask uint32
+	// retiredKey is the last released sentinel with RoleAbsent. It needs no withdrawal at the destinations of retiredMask.
+	retiredKey  string
+	retiredMask uint32
 }
 
 // computeSentinelDepth returns the depth of the directory that a sentinel covers.
@@ -120,11 +120,11 @@ func (t *sentinelTracker) leaveDirectories(keptCount int) error {
 // releaseSentinel applies decision.DecideSentinel at each destination.
 func (t *sentinelTracker) releaseSentinel(sentinel *Entry, depth int, siblings *siblingStates) {
 	withdrawalStage := Stage{PublishLast: true, Depth: depth, IsWithdrawal: true}
-	if sentinel.Key != t.deletedKey {
-		t.deletedKey, t.deletedMask = sentinel.Key, 0
+	if sentinel.Key != t.retiredKey {
+		t.retiredKey, t.retiredMask = sentinel.Key, 0
 	}
 	if sentinel.Role == RoleAbsent { // Its deletion precedes the other changes of its directory.
-		t.deletedMask |= sentinel.GetMask(decision.Delete)
+		t.retiredMask |= sentinel.SelectMask(decision.Retiring)
 		t.addEntry(*sentinel, withdrawalStage, nil)
 		return
 	}
@@ -144,7 +144,7 @@ func (t *sentinelTracker) releaseSentinel(sentinel *Entry, depth int, siblings *
 		}
 		withdrawal.Decisions[index], sentinel.Decisions[index] = decision.DecideSentinel(own, source, state, t.options)
 	}
-	withdrawal.SetDecisions(t.deletedMask, decision.Decision{Action: decision.Omit})
+	withdrawal.SetDecisions(t.retiredMask, decision.Decision{Action: decision.Omit})
 	if withdrawal.IsSelected() && sentinel.Kind != store.KindDirectory {
 		t.addEntry(withdrawal, withdrawalStage, nil)
 	}

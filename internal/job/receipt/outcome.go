@@ -17,7 +17,9 @@ import (
 
 // GetDelivery returns how the job that set these flags delivered the object.
 func (f Flags) GetDelivery() decision.Delivery {
-	switch f & (FlagAdopted | FlagReused | FlagReplaced) {
+	switch f & (FlagAdopted | FlagReused | FlagReplaced | FlagReverified) {
+	case FlagAdopted | FlagReverified:
+		return decision.NotDelivered
 	case 0:
 		return decision.SentNew
 	case FlagReplaced:

@@ -89,6 +89,8 @@ const (
 	flagAttributes
 	// FlagExcluded means that a job has retired the receipt because it excludes the key, which the source may have.
 	FlagExcluded
+	// FlagReverified means that an adopted object had a receipt of the same source file, under a less precise version.
+	FlagReverified
 )
 
 // SourceID identifies the location of a source. It is empty in a receipt of format version 1.
@@ -175,13 +177,17 @@ func (r *Receipt) MatchesObject(object store.Object) bool {
 
 // HasEditedAttributes reports whether object has other headers or metadata than the receipt records. Such an edit need
 // not change the version, so it reads them unless object also has a modification time that the receipt covers.
+// A receipt without a hash then accepts only the attributes of a file's copy.
 func (r *Receipt) HasEditedAttributes(ctx context.Context, destination store.Store, object store.Object) (bool, error) {
 	// Some servers do not keep the attributes of a directory marker.
-	if r.AttributesHash == 0 || r.Kind == store.KindDirectory ||
-		r.MatchesObject(object) && object.ModTime.Unix() <= r.UnixSeconds {
+	isComparable := r.AttributesHash != 0 || object.Mode == 0 && r.DestinationVersion != "" && r.UnixSeconds != 0
+	if !isComparable || r.Kind == store.KindDirectory || r.MatchesObject(object) && object.ModTime.Unix() <= r.UnixSeconds {
 		return false, nil
 	}
 	attributes, err := destination.ReadRange(ctx, object, 0, nil)
+	if r.AttributesHash == 0 {
+		return err == nil && !attributes.MatchesFileUpload(r.Key), err
+	}
 	return err == nil && attributes.ComputeHash() != r.AttributesHash, err
 }
 
@@ -261,7 +267,7 @@ func Decode(content []byte) ([]Receipt, error) {
 			receipt.SourceID = SourceID(reader.ReadDelta(string(previous.SourceID)))
 			receipt.UnixSeconds = previous.UnixSeconds + reader.ReadInt()
 			receipt.State = State(reader.ReadUint(uint64(StateConsumed)))
-			receipt.Flags = Flags(reader.ReadUint(uint64(FlagExcluded<<1 - 1)))
+			receipt.Flags = Flags(reader.ReadUint(uint64(FlagReverified<<1 - 1)))
 		}
 		if receipt.Flags&flagAttributes != 0 {
 			receipt.Flags &^= flagAttributes
@@ -300,6 +306,9 @@ func SelectFlags(planned, final decision.Decision, isFromCopy bool, options deci
 	}
 	if isWritten && planned.HasOtherContent() {
 		flags |= FlagReplaced
+	}
+	if final.IsReverified && !isWritten {
+		flags |= FlagReverified
 	}
 	if final.KeepsMode || isFromCopy && !planned.IsNew {
 		flags |= FlagKeptMode

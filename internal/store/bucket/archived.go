@@ -43,7 +43,7 @@ func (r *objectReader) ReadContentChecksum(ctx context.Context, object store.Obj
 func (m *metadataFiles) mirrorContent(content []byte) store.Attributes {
 	_, canArchive := m.root.client.(AttributeReader)
 	size := len(contentAttribute) + base64.RawURLEncoding.EncodedLen(len(content))
-	if !canArchive || !m.mayBeArchived || len(content) == 0 || size > maxMetadataBytes || !utf8.Valid(content) {
+	if !canArchive || !m.mayBeArchived || len(content) == 0 || size > store.MaxAttributeBytes || !utf8.Valid(content) {
 		return nil
 	}
 	return store.Attributes{contentAttribute: base64.RawURLEncoding.EncodeToString(content)}

@@ -3,9 +3,7 @@ package bucket
 import (
 	"maps"
 	"math/big"
-	"mime"
 	"net/http"
-	"path"
 	"strings"
 	"time"
 
@@ -102,9 +100,6 @@ func (c Conventions) formatModTime(modTime time.Time) string {
 	return strings.TrimSuffix(strings.TrimRight(seconds.FloatString(9), "0"), ".")
 }
 
-// maxMetadataBytes is S3's limit.
-const maxMetadataBytes = 2048
-
 // convertAttributes returns the attributes of the copy of source. A file gets a content type. The provenance, unless it
 // is empty, and the modification time are added as far as they fit.
 func (r *root) convertAttributes(source store.Object, attributes store.Attributes, provenance string) store.Attributes {
@@ -112,7 +107,7 @@ func (r *root) convertAttributes(source store.Object, attributes store.Attribute
 	maps.Copy(converted, attributes)
 	delete(converted, store.UploadTimeAttribute)
 	if source.Mode != 0 && source.Kind == store.KindFile && len(attributes) == 0 {
-		if mediaType, _, _ := strings.Cut(mime.TypeByExtension(path.Ext(source.Key)), ";"); mediaType != "" {
+		if mediaType := store.GuessContentType(source.Key); mediaType != "" {
 			converted[ContentType] = mediaType
 		}
 	}
@@ -135,7 +130,7 @@ func (r *root) convertAttributes(source store.Object, attributes store.Attribute
 		for name, value := range added {
 			size += len(name) + len(value)
 		}
-		if totalBytes+size <= maxMetadataBytes {
+		if totalBytes+size <= store.MaxAttributeBytes {
 			maps.Copy(converted, added)
 			totalBytes += size
 		}

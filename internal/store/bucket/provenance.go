@@ -61,7 +61,7 @@ func (r *root) hashAttributes(source store.Object, attributes store.Attributes) 
 	return HideAddedAttributes(maps.Clone(attributes)).HashForCopy(source)
 }
 
-// KeepsProvenance implements store.ProvenanceKeeper. It assumes that the attributes of source leave room for it.
+// KeepsProvenance implements store.ProvenanceKeeper. It assumes that MayDisplaceProvenance is false.
 func (w *writer) KeepsProvenance(source store.Object, isUpload bool) bool {
 	_, hasProvenance := w.root.client.(ProvenanceReader)
 	return hasProvenance && !w.root.mayDropAttributes(source) &&

@@ -102,7 +102,7 @@ func (w *writer) completeParts(ctx context.Context, upload store.Upload) (store.
 	isConsumed := true
 	p := &publication{
 		key: upload.Source.Key, source: upload.Source, result: &result, guard: upload.Guard, digest: digest,
-		keepsExisting: upload.KeepsExisting, replaceableVersion: upload.ReplaceableVersion,
+		keepsExisting: upload.KeepsExisting, replaceableVersion: upload.ReplaceableVersion, isEdited: upload.IsEdited,
 		shared: &shared, needsClaim: w.needsClaim(upload.Source.Key),
 	}
 	p.keepDuplicate = func(ctx context.Context, existing store.Object) error {

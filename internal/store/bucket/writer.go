@@ -69,7 +69,8 @@ type publication struct {
 	previous   claimedDelivery
 	// isUnanswered is set if a write of this round got no reply.
 	isUnanswered atomic.Bool
-	// keepsExisting and replaceableVersion are those of store.WholeObject.
+	// keepsExisting, replaceableVersion and isEdited are those of store.WholeObject.
+	isEdited           store.EditCheck
 	keepsExisting      bool
 	replaceableVersion store.Version
 	// keepDuplicate sets result if another gateway's write of the same content has created existing, which may have a
@@ -124,7 +125,7 @@ func (w *writer) PutObjects(ctx context.Context, objects []store.WholeObject) ([
 		p := &publication{
 			key: key, result: result, whole: &objects[index], guard: object.Guard, digest: object.Checksum,
 			source: object.Source, keepsExisting: object.KeepsExisting, replaceableVersion: object.ReplaceableVersion,
-			needsClaim: w.needsClaim(key),
+			isEdited: object.IsEdited, needsClaim: w.needsClaim(key),
 		}
 		if result.Err == nil {
 			p.providerChecksum, result.Err = verifyObject(w.root.client, p.whole)
@@ -303,6 +304,11 @@ func (w *writer) inspectExisting(ctx context.Context, p *publication, existing s
 	}
 	if p.keepsExisting {
 		isReplaceable, err := w.revocations.matchesVersion(ctx, p.key, p.replaceableVersion, existing.Version)
+		if isReplaceable && p.isEdited != nil {
+			var isEdited bool
+			isEdited, err = p.isEdited(ctx, existing)
+			isReplaceable = !isEdited && err == nil
+		}
 		if !isReplaceable {
 			return cmp.Or[error](err, &store.ObjectError{Key: p.key, Err: store.ErrExists})
 		}

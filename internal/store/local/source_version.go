@@ -21,7 +21,7 @@ import (
 
 const (
 	// suffixSeparator does not occur in the result of computeVersion.
-	suffixSeparator = "."
+	suffixSeparator = store.SuffixSeparator
 	modeSeparator   = suffixSeparator + "mode-"
 	crcSeparator    = suffixSeparator + "crc-"
 	// crcRangeBytes is the part of a file that one goroutine hashes at a time.
