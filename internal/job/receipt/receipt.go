@@ -181,7 +181,8 @@ func (r *Receipt) MatchesObject(object store.Object) bool {
 func (r *Receipt) HasEditedAttributes(ctx context.Context, destination store.Store, object store.Object) (bool, error) {
 	// Some servers do not keep the attributes of a directory marker.
 	isComparable := r.AttributesHash != 0 || object.Mode == 0 && r.DestinationVersion != "" && r.UnixSeconds != 0
-	if !isComparable || r.Kind == store.KindDirectory || r.MatchesObject(object) && object.ModTime.Unix() <= r.UnixSeconds {
+	if !isComparable || r.Kind == store.KindDirectory ||
+		r.MatchesObject(object) && object.ModTime.Unix() <= r.UnixSeconds {
 		return false, nil
 	}
 	attributes, err := destination.ReadRange(ctx, object, 0, nil)
