@@ -71,7 +71,19 @@ Of 40 histories, 37 fail if jobs do not wait, 22 if the marker ignores writers, 
 
 ## Measurements
 
-MEASUREMENTS
+A job for one new run, as the median and the slowest of 15. No VM has a boot time, which would only lower the ratios. Run names are in random order.
+
+| Setting | First week | 5,000 runs | Ratio | Receipt files |
+|---|---|---|---|---|
+| `bench/retention -batch 10 -seed 1`: real processes on tmpfs, 8 exclusive cores of an AMD EPYC guest, 105,000 objects from 500 jobs | 1.82 s, 2.08 s | 1.97 s, 2.01 s | 1.08, 0.96 | 22 |
+| The same with `--include /RUN/` | 1.78 s, 1.96 s | 1.99 s, 2.02 s | 1.11, 1.03 | |
+| `test/linerate -run Retained -retained-runs 4500 -single-runs 500 -run-objects 40`: buckets at 30 ms in virtual time, 200,000 objects | 4.72 s, 5.37 s | 4.93 s, 5.81 s | 1.04, 1.08 | 33 |
+
+I expected the glob to scale much worse. It already skipped the other keys, so the field gains concurrency, not time.
+The slowest of those 500 single jobs took 7.05 s, and merged receipts after its run had arrived.
+
+A request trace showed three avoidable waits. Together they took the median in buckets from 4.82 s to 4.25 s, and a merging job from 6.59 s to 4.87 s:
+each listing confirmed the claim again, the directories above the range were checked twice, and a merge deleted its inputs one by one.
 
 ## Limits
 
