@@ -73,7 +73,7 @@ func (c Cluster) RunNode(ctx context.Context, id string, bootstrap bool, logger 
 		Logger: logger, OwnsWorkStore: current.WorkStoreURL == "",
 		Machine: machine.Config{
 			Profile: network, WorkStoreURL: c.getWorkStoreURL(current),
-			BufferBytes: current.GatewayBufferBytes, Supervision: current.resolveSupervision(),
+			BufferBytes: current.GatewayBufferBytes, Supervision: current.resolveSupervision(), PassesVMs: true,
 		},
 	}
 	for _, peerID := range current.listCoordinatorIDs() {

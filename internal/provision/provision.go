@@ -9,6 +9,9 @@ import (
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
+// IdleVMTimeout is how long the VM of a launch with may_pass_vm waits for the next gateway.
+const IdleVMTimeout = 15 * time.Second
+
 // ErrNoCapacity means that the region has no VM to rent now. Nothing was started or billed.
 var ErrNoCapacity = errors.New("no VM is available in the region")
 
@@ -38,6 +41,8 @@ func (e *RefusalError) Unwrap() []error { return []error{ErrNoCapacity, e.Cause}
 type Provisioner interface {
 	// StartGateway rents a VM until launch's lease deadline. It does not wait for the VM to boot.
 	// After an error other than ErrNoCapacity, the VM may be running.
+	// A launch with a previous_gateway_id takes over that gateway's VM, which the previous ID then no longer names.
+	// It fails with ErrNoCapacity if that VM is gone or stopping. Only some provisioners get such launches.
 	StartGateway(ctx context.Context, launch *wire.Launch) error
 	// ExtendLease moves a running VM's lease deadline forward.
 	ExtendLease(ctx context.Context, gatewayID string, deadline time.Time) error

@@ -161,10 +161,14 @@ type Launch struct {
 	// The region has the job's source or a destination. Any other gateway is a relay, and gets no store credentials.
 	NeedsStoreAccess bool `protobuf:"varint,10,opt,name=needs_store_access,json=needsStoreAccess,proto3" json:"needs_store_access,omitempty"`
 	// The VM type and the network class that the job's prices assume. Each may be empty.
-	InstanceType  string `protobuf:"bytes,60,opt,name=instance_type,json=instanceType,proto3" json:"instance_type,omitempty"`
-	NetworkClass  string `protobuf:"bytes,61,opt,name=network_class,json=networkClass,proto3" json:"network_class,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	InstanceType string `protobuf:"bytes,60,opt,name=instance_type,json=instanceType,proto3" json:"instance_type,omitempty"`
+	NetworkClass string `protobuf:"bytes,61,opt,name=network_class,json=networkClass,proto3" json:"network_class,omitempty"`
+	// After an orderly exit of the gateway, the VM waits for the next one until it is stopped, or for a timeout.
+	MayPassVm bool `protobuf:"varint,480,opt,name=may_pass_vm,json=mayPassVm,proto3" json:"may_pass_vm,omitempty"`
+	// If set, the gateway runs on the VM of that one, whose process and billing end. No VM is rented.
+	PreviousGatewayId string `protobuf:"bytes,481,opt,name=previous_gateway_id,json=previousGatewayId,proto3" json:"previous_gateway_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Launch) Reset() {
@@ -277,6 +281,20 @@ func (x *Launch) GetInstanceType() string {
 func (x *Launch) GetNetworkClass() string {
 	if x != nil {
 		return x.NetworkClass
+	}
+	return ""
+}
+
+func (x *Launch) GetMayPassVm() bool {
+	if x != nil {
+		return x.MayPassVm
+	}
+	return false
+}
+
+func (x *Launch) GetPreviousGatewayId() string {
+	if x != nil {
+		return x.PreviousGatewayId
 	}
 	return ""
 }
@@ -3980,7 +3998,7 @@ var File_wire_control_proto protoreflect.FileDescriptor
 const file_wire_control_proto_rawDesc = "" +
 	"\n" +
 	"\x12wire/control.proto\x12\n" +
-	"hopcopy.v1\x1a\x1bgoogle/protobuf/empty.proto\x1a\x14hopcopy/v1/job.proto\x1a\x15wire/checkpoint.proto\x1a\x14wire/key_range.proto\x1a\x10wire/reuse.proto\x1a\x0fwire/scan.proto\"\x87\x04\n" +
+	"hopcopy.v1\x1a\x1bgoogle/protobuf/empty.proto\x1a\x14hopcopy/v1/job.proto\x1a\x15wire/checkpoint.proto\x1a\x14wire/key_range.proto\x1a\x10wire/reuse.proto\x1a\x0fwire/scan.proto\"\xd9\x04\n" +
 	"\x06Launch\x12\x1d\n" +
 	"\n" +
 	"gateway_id\x18\x01 \x01(\tR\tgatewayId\x12\x15\n" +
@@ -3995,7 +4013,9 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x12needs_store_access\x18\n" +
 	" \x01(\bR\x10needsStoreAccess\x12#\n" +
 	"\rinstance_type\x18< \x01(\tR\finstanceType\x12#\n" +
-	"\rnetwork_class\x18= \x01(\tR\fnetworkClass\"\xce\x01\n" +
+	"\rnetwork_class\x18= \x01(\tR\fnetworkClass\x12\x1f\n" +
+	"\vmay_pass_vm\x18\xe0\x03 \x01(\bR\tmayPassVm\x12/\n" +
+	"\x13previous_gateway_id\x18\xe1\x03 \x01(\tR\x11previousGatewayId\"\xce\x01\n" +
 	"\x04Peer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x18\n" +

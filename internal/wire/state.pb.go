@@ -2279,7 +2279,9 @@ type Account struct {
 	// The cost of the VM's download of the binary, which is settled with its first VM time.
 	BootCost int64 `protobuf:"varint,122,opt,name=boot_cost,json=bootCost,proto3" json:"boot_cost,omitempty"`
 	// The profile's terms when the account was opened. A record of an earlier release gets those of the present profile.
-	VmBilling     *VMBilling `protobuf:"bytes,123,opt,name=vm_billing,json=vmBilling,proto3" json:"vm_billing,omitempty"`
+	VmBilling *VMBilling `protobuf:"bytes,123,opt,name=vm_billing,json=vmBilling,proto3" json:"vm_billing,omitempty"`
+	// How long the VM had run for other gateways. They have paid its minimum billing.
+	PriorNanos    int64 `protobuf:"varint,480,opt,name=prior_nanos,json=priorNanos,proto3" json:"prior_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2410,6 +2412,13 @@ func (x *Account) GetVmBilling() *VMBilling {
 		return x.VmBilling
 	}
 	return nil
+}
+
+func (x *Account) GetPriorNanos() int64 {
+	if x != nil {
+		return x.PriorNanos
+	}
+	return 0
 }
 
 // VMBilling prices a VM's lifetime.
@@ -3217,7 +3226,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x04rank\x18\x01 \x01(\rR\x04rank\x12\x14\n" +
 	"\x05slots\x18\x02 \x01(\x06R\x05slots\x12!\n" +
 	"\fperiod_slots\x18\x03 \x01(\x06R\vperiodSlots\x122\n" +
-	"\x15previous_period_slots\x18\x04 \x01(\x06R\x13previousPeriodSlots\"\xdf\x04\n" +
+	"\x15previous_period_slots\x18\x04 \x01(\x06R\x13previousPeriodSlots\"\x81\x05\n" +
 	"\aAccount\x12(\n" +
 	"\x10start_unix_nanos\x18\x01 \x01(\x03R\x0estartUnixNanos\x129\n" +
 	"\x19lease_deadline_unix_nanos\x18\x02 \x01(\x03R\x16leaseDeadlineUnixNanos\x12,\n" +
@@ -3233,7 +3242,9 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x0eshutdown_nanos\x18y \x01(\x03R\rshutdownNanos\x12\x1b\n" +
 	"\tboot_cost\x18z \x01(\x03R\bbootCost\x124\n" +
 	"\n" +
-	"vm_billing\x18{ \x01(\v2\x15.hopcopy.v1.VMBillingR\tvmBilling\"{\n" +
+	"vm_billing\x18{ \x01(\v2\x15.hopcopy.v1.VMBillingR\tvmBilling\x12 \n" +
+	"\vprior_nanos\x18\xe0\x03 \x01(\x03R\n" +
+	"priorNanos\"{\n" +
 	"\tVMBilling\x12 \n" +
 	"\fusd_per_hour\x18\x01 \x01(\x01R\n" +
 	"usdPerHour\x12#\n" +

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
+	"github.com/hopcopy/hopcopy/internal/provision"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -166,7 +167,12 @@ func (g *Gateway) beginStep() {
 	if g.Mode == wire.GatewayMode_GATEWAY_MODE_STOP {
 		g.Counters.Final = true
 		g.sendReportIfDue()
-		g.shutDown()
+		if g.Launch.MayPassVm {
+			g.exit()
+			g.idleEnd = g.s.Now.Add(provision.IdleVMTimeout)
+		} else {
+			g.shutDown()
+		}
 		return
 	}
 	g.startTasks()

@@ -19,6 +19,9 @@ const (
 	callTimeout  = 45 * time.Second
 )
 
+// processStartTime is the time from a launch on a running VM to the first report of its gateway.
+const processStartTime = time.Second
+
 // Invoice is what the provider bills for one job. It does not depend on the coordinator's ledger.
 type Invoice struct {
 	// Egress excludes Resends. VMs excludes IdleVMs, the VM time in which no chunk was carried.
@@ -46,11 +49,15 @@ type VM struct {
 	// endTime is zero until the VM is stopping or terminated.
 	startTime, endTime time.Time
 	busyTime           time.Duration
-	invoice            *Invoice
+	// priorLifetime is how long the VM had run for other gateways.
+	priorLifetime time.Duration
+	// idleEnd is zero unless the VM waits for the next gateway.
+	idleEnd time.Time
+	invoice *Invoice
 }
 
 func (vm *VM) addCharges(invoice *Invoice, now time.Time) {
-	cost := vm.Region.ComputeVMCost(min(now.Sub(vm.startTime), vm.ProviderDeadline.Sub(vm.startTime)))
+	cost := vm.Region.ComputeAddedVMCost(vm.priorLifetime, min(now.Sub(vm.startTime), vm.ProviderDeadline.Sub(vm.startTime)))
 	busyCost := min(vm.Region.VMPrice.ComputeCost(vm.busyTime), cost)
 	invoice.VMs += busyCost
 	invoice.IdleVMs += cost - busyCost
@@ -73,6 +80,8 @@ type Provider struct {
 	LostReplyRate float64
 	// OverLimitCount counts the starts that exceeded a region's or a provider's quota.
 	OverLimitCount int
+	// HandoverCount counts the gateways that started on the VM of another.
+	HandoverCount int
 	// Tiers holds the account's monthly volumes.
 	Tiers VolumeTiers
 	// DrawVMTimes is called once for each VM. By default a VM boots as the profile says and stops at once.
@@ -142,6 +151,8 @@ func (p *Provider) advance() {
 	for _, g := range p.Running {
 		if !p.s.Now.Before(g.ProviderDeadline) || g.hasEnded(p.s.Now) {
 			g.Terminate()
+		} else if !g.idleEnd.IsZero() && !p.s.Now.Before(g.idleEnd) {
+			g.shutDown()
 		}
 	}
 	if p.s.Now.Sub(p.lastPoll) >= max(pollInterval, p.s.Conditions.ProviderCallTime) {
@@ -232,6 +243,9 @@ func (p *Provider) startVM(launch *wire.Launch) error {
 		return err
 	}
 	region = region.SelectVMType(launch.InstanceType)
+	if launch.PreviousGatewayId != "" {
+		return p.takeOverVM(launch)
+	}
 	others := p.ListRunning(launch.Region)
 	slot := 0
 	providerCount := 0
@@ -247,12 +261,32 @@ func (p *Provider) startVM(launch *wire.Launch) error {
 	for slices.ContainsFunc(others, func(g *Gateway) bool { return g.Slot == slot }) {
 		slot++
 	}
-	g := newGateway(p.s, VM{
-		Launch: launch, Region: region, Slot: slot, ProviderDeadline: time.Unix(0, launch.LeaseDeadlineUnixNanos),
-		times: p.DrawVMTimes(region, slot), startTime: p.s.Now, invoice: p.getInvoice(launch.JobId),
+	p.addVM(VM{Launch: launch, Region: region, Slot: slot, times: p.DrawVMTimes(region, slot)})
+	return nil
+}
+
+func (p *Provider) takeOverVM(launch *wire.Launch) error {
+	previous := p.gatewaysByID[launch.PreviousGatewayId]
+	p.s.Check(previous.hasExited && previous.Launch.MayPassVm && previous.Launch.NeedsStoreAccess &&
+		previous.Launch.Region == launch.Region && previous.Launch.InstanceType == launch.InstanceType,
+		"gateway %s cannot take over the VM of %s", launch.GatewayId, launch.PreviousGatewayId)
+	if !previous.endTime.IsZero() {
+		return provision.ErrNoCapacity
+	}
+	previous.Terminate()
+	p.HandoverCount++
+	p.addVM(VM{
+		Launch: launch, Region: previous.Region, Slot: previous.Slot, times: VMTimes{Boot: processStartTime, Stop: previous.times.Stop},
+		priorLifetime: previous.priorLifetime + p.s.Now.Sub(previous.startTime),
 	})
+	return nil
+}
+
+func (p *Provider) addVM(vm VM) {
+	vm.ProviderDeadline = time.Unix(0, vm.Launch.LeaseDeadlineUnixNanos)
+	vm.startTime, vm.invoice = p.s.Now, p.getInvoice(vm.Launch.JobId)
+	g := newGateway(p.s, vm)
 	p.Running = append(p.Running, g)
 	p.listable = append(p.listable, g)
-	p.gatewaysByID[launch.GatewayId] = g
-	return nil
+	p.gatewaysByID[vm.Launch.GatewayId] = g
 }

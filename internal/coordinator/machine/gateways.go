@@ -81,8 +81,15 @@ func startGateway(j *job, region string, account *ledger.Account) {
 		InstanceType:           j.terms.GetRegion(region).InstanceType,
 		NetworkClass:           j.terms.GetRegion(region).NetworkClass,
 	}
+	launch.MayPassVm = mayPassVM(j, region)
 	j.launchCount++
-	j.cluster.gatewaysByID[id] = ownedGateway{j.fleet.StartGateway(record, account, launch, j.launchCount), j}
+	g := j.fleet.StartGateway(record, account, launch, j.launchCount)
+	if previous := findOffer(j, region); previous.Gateway != nil {
+		launch.PreviousGatewayId = previous.ID
+		account.ContinueRental(previous.Account)
+		g.AcceptOffer(previous.Gateway)
+	}
+	j.cluster.gatewaysByID[id] = ownedGateway{g, j}
 	j.storage.AddChanges(storage.Status)
 }
 

@@ -53,6 +53,8 @@ type Config struct {
 	// TinyRangeBytes, if positive, streams every part in ranges of that size, a power of two. It is off because a
 	// streamed part cannot be retried. Turn it on to test streams with small objects. See journal/streamed-parts.md.
 	TinyRangeBytes units.Bytes
+	// PassesVMs is set if the provisioner can start a gateway on the VM of another.
+	PassesVMs bool
 	// FinishedBatchSize is the number of finished jobs that leave the machine together. Zero selects the default.
 	FinishedBatchSize int
 	Supervision
@@ -77,6 +79,8 @@ type cluster struct {
 	monthlyBudget *spendcap.MonthlyBudget
 	requestPricer prepayment.Pricer
 	finished      finishedJobs
+	// awaitedRegions holds the endpoints of the queued jobs.
+	awaitedRegions map[string]bool
 	// clientName is set during a client's command.
 	clientName  string
 	isSuspended bool

@@ -43,7 +43,11 @@ func (h *reportHandler) HandleReport(gatewayID string, streamID uint64, report *
 	}
 	if report.Final {
 		closingBytes := fleet.ClosingBytes + g.Stream.EstimateUnreadBytes() + units.Bytes(g.Record.UnmeteredBytes)
+		isStopping := g.State() == fleet.Stopping
 		g.Settle(units.Money(report.Spent+report.Held) + j.terms.ControlPrice.ComputeCost(closingBytes))
+		if isStopping {
+			offerVM(j, g)
+		}
 	}
 	return !report.Final
 }

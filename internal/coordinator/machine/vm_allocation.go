@@ -57,7 +57,13 @@ func refreshAllocations(c *cluster) {
 		demands[index] = j.demand
 	}
 	allocations := allocation.AllocateVMs(c.provider.quotas, demands)
+	c.awaitedRegions = map[string]bool{}
 	for index, j := range jobs {
+		if allocations[index].Status == allocation.StatusQueued {
+			for _, region := range j.demand.Endpoints {
+				c.awaitedRegions[region] = true
+			}
+		}
 		if j.allocation != nil && j.allocation.Status != allocations[index].Status {
 			if j.allocation.Status == allocation.StatusQueued && !j.outages.HasReleasedVMs() {
 				j.dispatcher.RecordProgress() // No timeout counts the time in the queue.
@@ -118,7 +124,11 @@ func orderVMs(j *job) fleet.Orders {
 		}
 		j.dequeueTime = j.cluster.clock.Now()
 	}
-	return limitToAccountQuotas(j, j.controller.scaler.Reconcile(j.controller.goal))
+	orders := limitToAccountQuotas(j, j.controller.scaler.Reconcile(j.controller.goal))
+	if withdrawUnusableOffers(j, orders) {
+		return fleet.Orders{}
+	}
+	return orders
 }
 
 func describeVMWait(j *job, region string) string {

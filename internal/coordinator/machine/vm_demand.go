@@ -8,6 +8,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/bitmask"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/allocation"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/fleet"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/funding"
 	"github.com/hopcopy/hopcopy/internal/plan/quote"
 )
@@ -95,6 +96,10 @@ func listTargets(j *job) map[string]int {
 	default:
 		raiseTargets(c.goal.Targets)
 		addRegions(c.awaitedRelays)
+	}
+	// The source VM of a job that is finishing is no surplus for others, because a queued job is about to get it.
+	if j.record.Outcome.IsTerminal() && j.fleet.Contains(func(g *fleet.Gateway) bool { return g.Region == spec.Source.Region }) {
+		addRegions([]string{spec.Source.Region})
 	}
 	if spec.HasFloor() && j.record.IsAdmitted && j.isWorking() {
 		raiseTargets(listFloorVMs(j))

@@ -16,6 +16,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/localcloud/scenario"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
+	"github.com/hopcopy/hopcopy/internal/provision"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -53,6 +54,9 @@ type vm struct {
 	cancel, stopProcess context.CancelFunc
 	processCtx          context.Context
 	exited              chan struct{}
+	// previous is the VM that this one continues, until its process has exited. priorLifetime sums all of those.
+	previous      *vm
+	priorLifetime time.Duration
 
 	leaseDeadline  time.Time
 	billedLifetime time.Duration
@@ -87,35 +91,34 @@ func (f *fleet) startVM(launch *wire.Launch) error {
 		return nil
 	}
 	leaseDeadline := time.Unix(0, launch.LeaseDeadlineUnixNanos)
-	if err := f.checkStart(id, region, leaseDeadline); err != nil {
+	if err := f.checkLaunch(id, leaseDeadline); err != nil {
 		return err
 	}
 	if err := ensureCounterFile(buildStorePath(f.config.Directory, region.Name), storeCounterCount, nil); err != nil {
 		return err
 	}
+	var started *vm
+	if launch.PreviousGatewayId != "" {
+		started, err = f.takeOverVM(launch)
+	} else {
+		started, err = f.requestVM(region)
+	}
+	if err != nil {
+		return err
+	}
 	description := vmDescription{
 		JobID: launch.JobId, Region: region.Name, InstanceType: region.InstanceType, Receivers: f.network.regionNames,
-		StartTime: time.Now(),
+		StartTime: time.Now(), PriorLifetime: started.priorLifetime,
 	}
 	record, err := createVMRecord(buildRecordPath(f.billingDirectory, id), description)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	processCtx, stopProcess := context.WithCancel(ctx)
-	slot := f.findFreeSlot(region.Name)
-	started := &vm{
-		node:          f.network.addNode(ctx, id, region, record),
-		launch:        launch,
-		startTime:     time.Now().Round(0),
-		slot:          slot,
-		times:         f.network.faults.conditions.requestVM(region, slot),
-		cancel:        cancel,
-		stopProcess:   stopProcess,
-		processCtx:    processCtx,
-		exited:        make(chan struct{}),
-		leaseDeadline: leaseDeadline,
-	}
+	started.cancel = cancel
+	started.processCtx, started.stopProcess = context.WithCancel(ctx)
+	started.node = f.network.addNode(ctx, id, region, record)
+	started.launch, started.leaseDeadline, started.exited = launch, leaseDeadline, make(chan struct{})
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.vms[id] = started
@@ -123,8 +126,8 @@ func (f *fleet) startVM(launch *wire.Launch) error {
 	return nil
 }
 
-// checkStart requires startMutex.
-func (f *fleet) checkStart(id string, region profile.Region, leaseDeadline time.Time) error {
+// checkLaunch requires startMutex.
+func (f *fleet) checkLaunch(id string, leaseDeadline time.Time) error {
 	switch {
 	case f.stopped:
 		return connect.NewError(connect.CodeUnavailable, errors.New("the emulator is stopping"))
@@ -133,6 +136,40 @@ func (f *fleet) checkStart(id string, region profile.Region, leaseDeadline time.
 	case !leaseDeadline.After(time.Now()):
 		return connect.NewError(connect.CodeInvalidArgument,
 			fmt.Errorf("the lease of gateway %s ended at %v", id, leaseDeadline))
+	default:
+		return nil
+	}
+}
+
+// requestVM returns the slot and the times of a new VM. It requires startMutex.
+func (f *fleet) requestVM(region profile.Region) (*vm, error) {
+	if err := f.checkCapacity(region); err != nil {
+		return nil, err
+	}
+	slot := f.findFreeSlot(region.Name)
+	return &vm{startTime: time.Now().Round(0), slot: slot, times: f.network.faults.conditions.requestVM(region, slot)}, nil
+}
+
+// takeOverVM ends the previous gateway of launch, and returns the continuation of its VM. It requires startMutex.
+func (f *fleet) takeOverVM(launch *wire.Launch) (*vm, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	previous := f.vms[launch.PreviousGatewayId]
+	if previous == nil || previous.processCtx.Err() != nil || !previous.launch.MayPassVm ||
+		previous.launch.Region != launch.Region || previous.launch.InstanceType != launch.InstanceType {
+		return nil, connect.NewError(connect.CodeResourceExhausted,
+			fmt.Errorf("gateway %q has no VM to pass on", launch.PreviousGatewayId))
+	}
+	previous.terminate()
+	return &vm{
+		startTime: previous.startTime.Add(previous.billedLifetime), slot: previous.slot,
+		times:    scenario.VMTimes{Stop: previous.times.Stop},
+		previous: previous, priorLifetime: previous.priorLifetime + previous.billedLifetime,
+	}, nil
+}
+
+func (f *fleet) checkCapacity(region profile.Region) error {
+	switch {
 	case f.findFreeSlot(region.Name) >= region.MaxVMs:
 		return connect.NewError(connect.CodeResourceExhausted,
 			fmt.Errorf("%s is at its limit of %d VMs", region.Name, region.MaxVMs))
@@ -189,10 +226,19 @@ func (f *fleet) hasRecord(id string) bool {
 }
 
 func (f *fleet) superviseVM(running *vm) {
-	if err := f.runGateway(running); err != nil && running.processCtx.Err() == nil {
+	if running.previous != nil {
+		<-running.previous.exited
+		running.previous = nil
+	}
+	err := f.runGateway(running)
+	if err != nil && running.processCtx.Err() == nil {
 		f.config.Logger.Warn("gateway process failed", "gateway", running.id, "error", err)
 	}
 	f.network.removeNode(running.node)
+	if err == nil && running.launch.MayPassVm {
+		_ = concurrent.Sleep(running.processCtx, provision.IdleVMTimeout)
+	}
+	running.stopProcess()
 	_ = concurrent.Sleep(running.ctx, running.times.Stop) // A termination ends the stop early.
 	f.mutex.Lock()
 	running.terminate()

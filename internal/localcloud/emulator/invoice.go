@@ -161,8 +161,10 @@ func (t *invoiceTotals) addJob(records []vmRecord, prices *profile.Profile) erro
 		}
 		counters := record.counters
 		lifetime := time.Duration(counters[counterLifetimeNanos])
-		t.vmCount++
-		t.vmCost += region.SelectVMType(record.InstanceType).ComputeVMCost(lifetime)
+		t.vmCost += region.SelectVMType(record.InstanceType).ComputeAddedVMCost(record.PriorLifetime, lifetime)
+		if record.PriorLifetime == 0 {
+			t.vmCount++
+		}
 		t.totalLifetime += lifetime
 		t.maxLifetime = max(t.maxLifetime, lifetime)
 		t.maxLag = max(t.maxLag, time.Duration(counters[counterLagNanos]))

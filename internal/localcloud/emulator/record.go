@@ -46,6 +46,8 @@ type vmDescription struct {
 	Receivers    []string
 	// StartTime is zero in a record of release c4617ce.
 	StartTime time.Time
+	// PriorLifetime is how long the VM had run for other gateways.
+	PriorLifetime time.Duration `json:",omitempty"`
 }
 
 // vmRecord is what one VM has used.

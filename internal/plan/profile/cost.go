@@ -64,6 +64,14 @@ func (r Region) ComputeVMCost(lifetime time.Duration) units.Money {
 	return r.VMPrice.ComputeCost(r.ComputeBilledTime(lifetime))
 }
 
+// ComputeAddedVMCost returns what duration adds to the cost of a VM that has run for priorLifetime, which may be zero.
+func (r Region) ComputeAddedVMCost(priorLifetime, duration time.Duration) units.Money {
+	if priorLifetime == 0 {
+		return r.ComputeVMCost(duration)
+	}
+	return r.ComputeVMCost(priorLifetime+duration) - r.ComputeVMCost(priorLifetime)
+}
+
 // ComputeBilledTime applies the minimum billing and the billing increment to a VM's lifetime.
 func (r Region) ComputeBilledTime(lifetime time.Duration) time.Duration {
 	billed := max(lifetime, r.VMMinimumBilling)

@@ -111,8 +111,9 @@ func (f *Fleet) CountRentedByRegion() map[string]int {
 }
 
 // occupiesQuota is false for a lost host, which cannot confirm its stop and is already missing from the quota.
+// It is false too for a VM that is kept for another job.
 func (g *Gateway) occupiesQuota() bool {
-	return !g.fleet.UsesHostPool || g.state != Releasing || g.vm.absentSince.IsZero()
+	return g.vm.offer == nil && (!g.fleet.UsesHostPool || g.state != Releasing || g.vm.absentSince.IsZero())
 }
 
 // AverageMeasuredCores returns, by region, the mean over the active gateways that report their cores.

@@ -28,6 +28,9 @@ type rental struct {
 	// absentSince is the first of the consecutive listings that omit the VM. isAbsent is set after a timeout.
 	absentSince time.Time
 	isAbsent    bool
+	// offer is nil unless the VM is kept for another job.
+	offer             *offer
+	previousGatewayID string
 }
 
 // LeaseExtension moves a VM's lease deadline forward.
@@ -58,6 +61,9 @@ func (p *Provider) ApplyStartResult(g *Gateway, err error, hasReportedVMs bool) 
 	case errors.Is(err, provision.ErrNoCapacity):
 		g.Account.Cancel()
 		p.fleet.RemoveGateway(g)
+		if g.vm.previousGatewayID != "" {
+			return // Only that VM is gone.
+		}
 		_, isExplained := errors.AsType[*provision.RefusalError](err)
 		servingCount := p.fleet.CountByRegion((*Gateway).IsServing)[g.Region]
 		p.fleet.Regions.recordShortage(g.Region, servingCount, hasReportedVMs && !isExplained, err)
@@ -123,11 +129,15 @@ func (p *Provider) hasExited(g *Gateway) bool {
 		(!g.Stream.isOpen || !p.fleet.IsOverloaded() || g.isSilentFor(2*p.fleet.timers.Suspicion))
 }
 
-// ExpireStops charges the whole lease of each VM whose stop the provider has not confirmed within timeout.
-// It keeps a gateway with an UnmarkedCharge, whose job must not stop yet.
+// ExpireStops ends the offers that are due, and charges the whole lease of each VM whose stop the provider has not
+// confirmed within timeout. It keeps a gateway with an UnmarkedCharge, whose job must not stop yet.
 func (p *Provider) ExpireStops(timeout time.Duration) {
 	f := p.fleet
 	for _, g := range f.gateways {
+		if g.vm.offer != nil && f.clock.Now().Before(g.vm.offer.end) {
+			continue
+		}
+		g.WithdrawOffer()
 		timeout := timeout
 		if g.Account.IsLeaseFinal() {
 			timeout = max(timeout, finalLeaseStopTimeout)
@@ -164,7 +174,8 @@ func (p *Provider) TakeCalls(durableLaunchNumber int) (calls Calls) {
 			vm.hasUnsentExtension = false
 		}
 		retryInterval := stopRetryInterval + f.timers.Boot/4
-		if g.state == Releasing && !vm.isStartPending && f.clock.Since(vm.lastStopRequest) >= retryInterval {
+		if g.state == Releasing && !vm.isStartPending && vm.offer == nil &&
+			f.clock.Since(vm.lastStopRequest) >= retryInterval {
 			calls.Stops = append(calls.Stops, g.ID)
 			vm.lastStopRequest = f.clock.Now()
 		}

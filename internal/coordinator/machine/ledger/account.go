@@ -29,7 +29,19 @@ func (a *Account) updateTotals() {
 }
 
 func (a *Account) computeVMCostUntil(unixNanos int64) units.Money {
-	return a.region.ComputeVMCost(time.Duration(unixNanos-a.record.StartUnixNanos)) + units.Money(a.record.BootCost)
+	region, lifetime := a.region, time.Duration(unixNanos-a.record.StartUnixNanos)
+	if prior := time.Duration(a.record.PriorNanos); prior > 0 {
+		lifetime = max(prior+lifetime-max(prior, region.VMMinimumBilling), 0)
+		region.VMMinimumBilling = 0 // The lifetime is rounded up, because the provider's increments start at another time.
+	}
+	return region.ComputeVMCost(lifetime) + units.Money(a.record.BootCost)
+}
+
+// ContinueRental makes a new account pay for the VM of previous from its own start on. That lowers its commitment.
+func (a *Account) ContinueRental(previous *Account) {
+	a.record.PriorNanos = max(previous.record.PriorNanos+a.record.StartUnixNanos-previous.record.StartUnixNanos, 1)
+	a.record.BootCost = 0
+	a.updateTotals()
 }
 
 func (a *Account) computePrepaidCost(leaseDeadline time.Time) units.Money {

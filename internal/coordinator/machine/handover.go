@@ -1,0 +1,90 @@
+package machine
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/fleet"
+)
+
+// maxHandoverBillingIncrement bounds what rounding adds to the bills of the jobs that share a VM.
+const maxHandoverBillingIncrement = time.Second
+
+// mayPassVM reports whether a VM of j in region may later serve another job. A relay is not trusted with the keys of
+// the next job. Under an account-wide quota, an idle VM would keep the jobs of other regions waiting.
+func mayPassVM(j *job, region string) bool {
+	described := j.terms.GetRegion(region)
+	return j.cluster.config.PassesVMs && j.getSpec().IsEndpointRegion(region) && described.ProviderMaxVMs == 0 &&
+		described.VMBillingIncrement <= maxHandoverBillingIncrement
+}
+
+// offerVM keeps the VM of g, which has stopped in order, if a queued job needs its region and j can spare its idle time.
+// The allocator counts an offered VM as free. See journal/warm-vms.md.
+func offerVM(j *job, g *fleet.Gateway) {
+	c := j.cluster
+	isAffordable := j.record.Phase == phaseRelease && j.record.Outcome.IsTerminal() ||
+		j.budget != nil && j.budget.Slack > j.terms.ComputeOpeningCost(g.Region)
+	if mayPassVM(j, g.Region) && c.awaitedRegions[g.Region] && !c.isSuspended && isAffordable {
+		g.OfferVM()
+	}
+}
+
+// listOffers returns the gateways whose VMs are offered in region, in a deterministic order.
+func listOffers(c *cluster, region string) (offers []ownedGateway) {
+	for _, j := range c.jobs {
+		for _, g := range j.fleet.Gateways() {
+			if g.IsOffered() && g.Region == region {
+				offers = append(offers, ownedGateway{g, j})
+			}
+		}
+	}
+	return offers
+}
+
+// findOffer returns an offered VM that j can use in region, or the zero value.
+func findOffer(j *job, region string) ownedGateway {
+	if j.cluster.config.PassesVMs {
+		for _, offered := range listOffers(j.cluster, region) {
+			if canUseOffer(j, offered) {
+				return offered
+			}
+		}
+	}
+	return ownedGateway{}
+}
+
+func canUseOffer(j *job, offered ownedGateway) bool {
+	region := j.terms.GetRegion(offered.Region)
+	return offered.Record.Account.InstanceType == region.InstanceType && offered.Account.VMPrice() == region.VMPrice
+}
+
+// withdrawUnusableOffers stops the offered VMs that j cannot use in the regions of orders, and reports whether there
+// were any. They occupy quota that the allocator has counted as free.
+func withdrawUnusableOffers(j *job, orders fleet.Orders) (hasWithdrawn bool) {
+	if !j.cluster.config.PassesVMs {
+		return false
+	}
+	for _, region := range slices.Concat(orders.First, orders.Further) {
+		for _, offered := range listOffers(j.cluster, region) {
+			if !canUseOffer(j, offered) {
+				offered.WithdrawOffer()
+				offered.job.needsReconcile = true
+				updateDemand(offered.job)
+				hasWithdrawn = true
+			}
+		}
+	}
+	return hasWithdrawn
+}
+
+// completeHandover ends the account of the gateway whose VM g was to take over, or else lets that VM be stopped.
+func completeHandover(table *jobTable, g *fleet.Gateway, startErr error) {
+	previous, exists := table.lookupGateway(g.GetPreviousGatewayID())
+	if !exists {
+		return
+	}
+	previous.WithdrawOffer()
+	if startErr == nil {
+		previous.job.fleet.Provider.ConfirmStop(previous.Gateway)
+	}
+}
