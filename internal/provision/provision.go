@@ -4,6 +4,7 @@ package provision
 import (
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -11,6 +12,20 @@ import (
 
 // IdleVMTimeout is how long the VM of a launch with may_pass_vm waits for the next gateway.
 const IdleVMTimeout = 15 * time.Second
+
+// vmNameSeparator follows the name of a VM in the ID of each gateway that takes it over.
+const vmNameSeparator = "."
+
+// GetVMName returns the ID of the first gateway on the VM of gatewayID.
+func GetVMName(gatewayID string) string {
+	name, _, _ := strings.Cut(gatewayID, vmNameSeparator)
+	return name
+}
+
+// FormatNextGatewayID returns the ID of a gateway that takes over the VM of previousID. suffix must be unique.
+func FormatNextGatewayID(previousID, suffix string) string {
+	return GetVMName(previousID) + vmNameSeparator + suffix
+}
 
 // ErrNoCapacity means that the region has no VM to rent now. Nothing was started or billed.
 var ErrNoCapacity = errors.New("no VM is available in the region")
@@ -48,7 +63,7 @@ type Provisioner interface {
 	ExtendLease(ctx context.Context, gatewayID string, deadline time.Time) error
 	// StopGateway returns nil once the VM is no longer billed.
 	StopGateway(ctx context.Context, gatewayID string) error
-	// ListGateways returns the IDs of the VMs that are booting or running.
+	// ListGateways returns a gateway ID of each VM that is booting or running.
 	ListGateways(ctx context.Context) ([]string, error)
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/test/bucketserver"
 	"github.com/hopcopy/hopcopy/test/fakecloud"
 	"github.com/hopcopy/hopcopy/test/harness"
 )
@@ -94,4 +95,33 @@ func TestRejectedCopyDoesNotKeepAnIdleCoordinator(t *testing.T) {
 
 	require.Equal(t, "paused", fetchDocument[harness.Job](f, 0, "job", "pause", job.ID).State)
 	require.Empty(t, f.listExistingVMs())
+}
+
+func TestQueuedJobTakesOverTheVMsOfAFinishedJob(t *testing.T) {
+	t.Parallel()
+	mayWrite := make(chan struct{})
+	f := newFixture(t, fakecloud.Config{ObserveStoreRequest: func(request *http.Request) {
+		if request.Method != http.MethodGet && strings.Contains(request.URL.String(), "first") {
+			select {
+			case <-mayWrite:
+			case <-t.Context().Done():
+			}
+		}
+	}}, units.MB, "gs")
+	f.runInit("")
+	var ids []string
+	for _, destination := range []string{"gs://bucket/first", f.locations[1]} {
+		ids = append(ids, fetchDocument[harness.Job](f, 0,
+			"cp", f.locations[0], destination, "--max-cost", "500", "--strategy", "direct", "--detach").ID)
+	}
+	close(mayWrite)
+	var spentUSD float64
+	for _, id := range slices.Backward(ids) {
+		spentUSD += fetchDocument[harness.Job](f, 0, "job", "wait", id).SpentUSD
+	}
+	require.NoError(t, bucketserver.CompareCopy(f.ctx, f.rcloneEnvironment, f.locations[0], f.locations[1]))
+	f.waitUntil("all VMs are deleted", func() bool { return len(f.listExistingVMs()) == 0 })
+	gatewayVMs := slices.DeleteFunc(f.cloud.ListVMs(), func(vm fakecloud.VM) bool { return !strings.HasPrefix(vm.Name, "gw-") })
+	require.Len(t, gatewayVMs, 2)
+	require.LessOrEqual(t, f.computeVMInvoice(), spentUSD)
 }

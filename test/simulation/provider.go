@@ -270,6 +270,8 @@ func (p *Provider) takeOverVM(launch *wire.Launch) error {
 	p.s.Check(previous.hasExited && previous.Launch.MayPassVm && previous.Launch.NeedsStoreAccess &&
 		previous.Launch.Region == launch.Region && previous.Launch.InstanceType == launch.InstanceType,
 		"gateway %s cannot take over the VM of %s", launch.GatewayId, launch.PreviousGatewayId)
+	p.s.Check(!p.s.Rental.IsLeaseFinal || launch.LeaseDeadlineUnixNanos == previous.ProviderDeadline.UnixNano(),
+		"gateway %s changes a final lease", launch.GatewayId)
 	if !previous.endTime.IsZero() {
 		return provision.ErrNoCapacity
 	}

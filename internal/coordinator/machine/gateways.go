@@ -2,6 +2,7 @@ package machine
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/finished"
@@ -10,6 +11,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/outage"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/status"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/storage"
+	"github.com/hopcopy/hopcopy/internal/provision"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -68,6 +70,11 @@ func (o fleetOwner) ForgetGateway(g *fleet.Gateway) {
 
 func startGateway(j *job, region string, account *ledger.Account) {
 	id := j.cluster.ids.generateID("gw")
+	previous := findOffer(j, region)
+	if previous != nil {
+		id = provision.FormatNextGatewayID(previous.ID, strings.TrimPrefix(id, "gw-"))
+		account.ContinueRental(previous.Account)
+	}
 	record := &wire.GatewayRecord{
 		Peer: &wire.Peer{Id: id, Region: region}, Account: account.Record(), Counters: &wire.Report{},
 		BufferBytes: int64(newSizer(j).ComputeBufferBytes(region)),
@@ -84,10 +91,9 @@ func startGateway(j *job, region string, account *ledger.Account) {
 	launch.MayPassVm = mayPassVM(j, region)
 	j.launchCount++
 	g := j.fleet.StartGateway(record, account, launch, j.launchCount)
-	if previous := findOffer(j, region); previous.Gateway != nil {
+	if previous != nil {
 		launch.PreviousGatewayId = previous.ID
-		account.ContinueRental(previous.Account)
-		g.AcceptOffer(previous.Gateway)
+		g.AcceptOffer(previous)
 	}
 	j.cluster.gatewaysByID[id] = ownedGateway{g, j}
 	j.storage.AddChanges(storage.Status)

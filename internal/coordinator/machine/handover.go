@@ -7,14 +7,20 @@ import (
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/fleet"
 )
 
-// maxHandoverBillingIncrement bounds what rounding adds to the bills of the jobs that share a VM.
-const maxHandoverBillingIncrement = time.Second
+const (
+	// maxHandoverBillingIncrement bounds what rounding adds to the bills of the jobs that share a VM.
+	maxHandoverBillingIncrement = time.Second
+	// A VM with a final lease is passed on while 1/minLeaseDivisor of the usual lease remains, to a job whose cap has
+	// replacementBudgetFactor times the cost of its first leases left.
+	minLeaseDivisor         = 4
+	replacementBudgetFactor = 3
+)
 
 // mayPassVM reports whether a VM of j in region may later serve another job. A relay is not trusted with the keys of
 // the next job. Under an account-wide quota, an idle VM would keep the jobs of other regions waiting.
 func mayPassVM(j *job, region string) bool {
 	described := j.terms.GetRegion(region)
-	return j.cluster.config.PassesVMs && j.getSpec().IsEndpointRegion(region) && described.ProviderMaxVMs == 0 &&
+	return j.cluster.config.PassesVMs && !j.cluster.config.UsesHostPool && j.getSpec().IsEndpointRegion(region) && described.ProviderMaxVMs == 0 &&
 		described.VMBillingIncrement <= maxHandoverBillingIncrement
 }
 
@@ -41,21 +47,29 @@ func listOffers(c *cluster, region string) (offers []ownedGateway) {
 	return offers
 }
 
-// findOffer returns an offered VM that j can use in region, or the zero value.
-func findOffer(j *job, region string) ownedGateway {
+// findOffer returns the gateway of an offered VM that j can use in region, or nil.
+func findOffer(j *job, region string) *fleet.Gateway {
 	if j.cluster.config.PassesVMs {
 		for _, offered := range listOffers(j.cluster, region) {
 			if canUseOffer(j, offered) {
-				return offered
+				return offered.Gateway
 			}
 		}
 	}
-	return ownedGateway{}
+	return nil
 }
 
+// canUseOffer reports whether the VM costs j no more than a new one. With a final lease, it must end within the lease
+// of a new VM, and j must have the money and the time to replace it.
 func canUseOffer(j *job, offered ownedGateway) bool {
-	region := j.terms.GetRegion(offered.Region)
-	return offered.Record.Account.InstanceType == region.InstanceType && offered.Account.VMPrice() == region.VMPrice
+	region, account := j.terms.GetRegion(offered.Region), offered.Account
+	if account.Record().InstanceType != region.InstanceType || account.VMPrice() != region.VMPrice {
+		return false
+	}
+	remaining := account.LeaseDeadline().Sub(j.cluster.clock.Now())
+	return !account.IsLeaseFinal() || !j.getSpec().HasFloor() &&
+		remaining >= j.terms.Lease/minLeaseDivisor && remaining <= region.VMBootTime+j.terms.Lease &&
+		j.budget.ComputeUnspent() >= replacementBudgetFactor*j.terms.ComputeMinBudget(j.getSpec())
 }
 
 // withdrawUnusableOffers stops the offered VMs that j cannot use in the regions of orders, and reports whether there

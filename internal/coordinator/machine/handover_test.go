@@ -10,6 +10,7 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/funding"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
 	"github.com/hopcopy/hopcopy/test/simulation"
 )
@@ -28,7 +29,9 @@ func newHandoverScenario(t *testing.T, seed uint64) *scenario {
 
 func (s *scenario) submitSmallJobs(count int) (ids []string) {
 	for range count {
-		ids = append(ids, s.submitOtherJob(units.GB, func(spec *hopcopyv1.JobSpec) { spec.Strategy = "direct" }))
+		ids = append(ids, s.submitOtherJob(units.GB, func(spec *hopcopyv1.JobSpec) {
+			spec.Strategy, spec.MaxCostNanodollars = "direct", new(int64(20*units.Dollar))
+		}))
 	}
 	return ids
 }
@@ -56,6 +59,23 @@ func TestQueuedJobsTakeOverRunningVMsAndShareTheirCost(t *testing.T) {
 	rentalCost := 3 * s.Profile.Regions[0].ComputeVMCost(s.Now.Sub(start))
 	require.InEpsilon(t, float64(rentalCost), float64(vmCost), 0.03, "the jobs pay for three VMs once")
 	require.InEpsilon(t, float64(billed), float64(spent), 0.01)
+}
+
+func (s *scenario) useFinalLeases() {
+	s.LeaseDuration = 2 * time.Minute
+	s.Rental = funding.Rental{IsLeaseFinal: true, ShutdownTime: time.Minute}
+	s.ElectLeader()
+}
+
+func TestVMWithAFinalLeaseServesJobsUntilShortlyBeforeItsEnd(t *testing.T) {
+	const jobCount = 20
+	s := newHandoverScenario(t, 1)
+	s.useFinalLeases()
+	for _, id := range s.submitSmallJobs(jobCount) {
+		require.Equal(t, done, s.WaitForJob(id).State)
+	}
+	require.Equal(t, 3*(jobCount-2), s.Provider.HandoverCount, s.FormatEvents())
+	require.Zero(t, s.CountEvents("lease_ending")+s.CountEvents("gateway_lost"), s.FormatEvents())
 }
 
 func TestVMStopsAtOnceWithoutAQueuedJob(t *testing.T) {
@@ -96,10 +116,13 @@ func TestJobRentsAVMIfTheOfferedOneHasDied(t *testing.T) {
 
 // The simulator compares each job's invoice with its cap and its spend at every step.
 func TestHandoversKeepEveryCapUnderFaults(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range uint64(100) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s := newHandoverScenario(t, seed)
 			s.Provider.LostReplyRate = 0.05
+			if seed%2 == 1 {
+				s.useFinalLeases()
+			}
 			ids := s.submitSmallJobs(12)
 			backup := maps.Clone(s.Records)
 			for range 6 {

@@ -9,6 +9,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/allocation"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/funding"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/policy"
+	"github.com/hopcopy/hopcopy/internal/provision"
 )
 
 // orphanRetryInterval separates the attempts to stop a VM that no job knows.
@@ -93,9 +94,13 @@ func (p *providerView) HandleCapacity(vmCounts map[string]int) {
 func (p *providerView) HandleGatewayList(requestTime time.Time, gatewayIDs []string) {
 	isListed := make(map[string]bool, len(gatewayIDs))
 	orphanRetries := map[string]time.Time{}
+	isOwned := make(map[string]bool, len(p.table.gatewaysByID))
+	for id := range p.table.gatewaysByID {
+		isOwned[provision.GetVMName(id)] = true
+	}
 	for _, id := range gatewayIDs {
-		isListed[id] = true
-		if _, exists := p.table.gatewaysByID[id]; exists {
+		isListed[provision.GetVMName(id)] = true
+		if isOwned[provision.GetVMName(id)] {
 			continue
 		}
 		orphanRetries[id] = p.orphanRetries[id]
@@ -125,7 +130,7 @@ func (p *providerView) trackInheritedOrphans(isListed map[string]bool) {
 	if len(p.inheritedOrphanIDs) == 0 {
 		return
 	}
-	p.inheritedOrphanIDs = slices.DeleteFunc(p.inheritedOrphanIDs, func(id string) bool { return !isListed[id] })
+	p.inheritedOrphanIDs = slices.DeleteFunc(p.inheritedOrphanIDs, func(id string) bool { return !isListed[provision.GetVMName(id)] })
 	if len(p.inheritedOrphanIDs) == 0 {
 		for _, j := range p.table.listActiveJobs() {
 			j.fleet.Regions.ForgetShortages()

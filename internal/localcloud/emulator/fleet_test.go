@@ -108,3 +108,30 @@ func TestSecondEmulatorInADirectoryIsRefused(t *testing.T) {
 	require.ErrorContains(t, Run(t.Context(), Config{Directory: cloud.directory, Listener: listenOnLoopback(t)}),
 		"another emulator")
 }
+
+func TestGatewaysOnOneVMShareItsMinimumBilling(t *testing.T) {
+	t.Parallel()
+	cloud := startTestCloud(t, buildTestProfile(func(regions []profile.Region, _ []profile.Link) {
+		regions[0].MaxVMs, regions[0].VMMinimumBilling = 1, time.Hour
+	}))
+	first := buildLaunch("a1", "a", time.Hour)
+	first.MayPassVm = true
+	require.NoError(t, cloud.startVM(first))
+	pid := cloud.waitForFirstPID()
+	takeOver := func(id, previousID string) error {
+		launch := buildLaunch(id, "a", time.Hour)
+		launch.JobId, launch.PreviousGatewayId = "job-2", previousID
+		return cloud.startVM(launch)
+	}
+	require.NoError(t, takeOver("a1.2", "a1"))
+	cloud.stopVM("a1")
+	require.True(t, hasExited(pid))
+	require.False(t, hasExited(cloud.waitForFirstPID()), "the previous ID names no VM")
+	for _, previousID := range []string{"a1", "a1.2", "a9"} {
+		require.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(takeOver("a1.3", previousID)), previousID)
+	}
+	cloud.stopVM("a1.2")
+	require.Equal(t, 1, cloud.readInvoice("").VMCount)
+	require.InDelta(t, 3.6, cloud.readInvoice(testJobID).VMUSD, 1e-9)
+	require.Zero(t, cloud.readInvoice("job-2").VMUSD)
+}

@@ -1,5 +1,5 @@
 #!/bin/sh
-# Joins the cluster, runs one gateway, and asks the coordinator to delete this VM.
+# Joins the cluster, runs one gateway at a time, and asks the coordinator to delete this VM.
 umask 077
 cd "$(mktemp -d)" || exit
 cat >ca.pem <<'CERTIFICATE'
@@ -23,12 +23,18 @@ open_session() {
   return 1
 }
 
+run_gateways() {
+  while mkdir scratch && call_coordinator launch |
+    TMPDIR=$PWD/scratch ./hopcopy gateway --launch - --listen :{{.Port}} --advertise "$address"; do
+    rm -r scratch && call_coordinator next >session && [ -s session ] && read -r token address <session || return
+  done
+}
+
 token={{.JoinToken}}
 secret=$(od -An -N32 -tx1 /dev/urandom | tr -d ' \n')
 [ ${#secret} = 64 ] && open_session &&
   call_coordinator binary >hopcopy.gz &&
   echo '{{.SHA256}}  hopcopy.gz' | sha256sum --check --quiet &&
-  gunzip hopcopy.gz && chmod +x hopcopy &&
-  call_coordinator launch | ./hopcopy gateway --launch - --listen :{{.Port}} --advertise "$address"
+  gunzip hopcopy.gz && chmod +x hopcopy && run_gateways
 call_coordinator exit
 {{if .PowersOff}}shutdown -P now{{end}}

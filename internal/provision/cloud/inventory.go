@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
+	"github.com/hopcopy/hopcopy/internal/provision"
 )
 
 const (
@@ -53,14 +54,14 @@ const (
 func (i *inventory) getRecord(gatewayID string) (vmRecord, bool) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	record, exists := i.vms[gatewayID]
+	record, exists := i.vms[provision.GetVMName(gatewayID)]
 	return record, exists
 }
 
 func (i *inventory) setState(gatewayID, region string, state vmState) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	i.vms[gatewayID] = vmRecord{region: region, state: state, updateTime: time.Now()}
+	i.vms[provision.GetVMName(gatewayID)] = vmRecord{region: region, state: state, updateTime: time.Now()}
 }
 
 // refreshListing lists the provider's VMs, and reads its quotas if they are old.

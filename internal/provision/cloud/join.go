@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/hopcopy/hopcopy/internal/pki"
+	"github.com/hopcopy/hopcopy/internal/provision"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -26,10 +27,12 @@ import (
 const JoinPath = "/join/"
 
 // The steps of a boot script. The first takes the join token, and returns the token for the others.
+// stepNext follows an orderly exit, and returns the token of the next gateway.
 const (
 	stepSession = "session"
 	stepBinary  = "binary"
 	stepLaunch  = "launch"
+	stepNext    = "next"
 	stepExit    = "exit"
 )
 
@@ -55,6 +58,10 @@ type pendingJoin struct {
 	vm      VM
 	// identity is nil until it has been read.
 	identity atomic.Pointer[Identity]
+}
+
+func (p *pendingJoin) hasExpired() bool {
+	return p.launch.GetLeaseDeadlineUnixNanos() < time.Now().UnixNano()
 }
 
 // checkSecret fails unless the VM of p has generated secret.
@@ -90,11 +97,16 @@ type joinService struct {
 
 	mutex   sync.Mutex
 	permits map[permit]*pendingJoin
+	// tenancies is keyed by VM name, and keeps each entry until the VM must have terminated.
+	tenancies map[string]*tenancy
 }
 
 // registerJoin returns a boot script with a new join token for launch.
 func (s *joinService) registerJoin(launch *wire.Launch, driver Driver) (*pendingJoin, string, error) {
 	pending := &pendingJoin{launch: launch, driver: driver, created: make(chan struct{})}
+	s.mutex.Lock()
+	s.tenancies[launch.GetGatewayId()] = &tenancy{current: pending, formerIDs: map[string]bool{}, changed: make(chan struct{})}
+	s.mutex.Unlock()
 	var coordinators []string
 	for _, peer := range launch.GetCoordinators() {
 		coordinators = append(coordinators, strings.ReplaceAll(peer.GetAddress(), "'", `'\''`))
@@ -144,14 +156,14 @@ func (s *joinService) consumeToken(token, step string, request *http.Request) *p
 	return s.permits[key]
 }
 
-// revokeTokens invalidates the tokens of one gateway, and those whose leases have ended.
+// revokeTokens invalidates the tokens of one gateway's VM, and those whose leases have ended.
 func (s *joinService) revokeTokens(gatewayID string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	maps.DeleteFunc(s.permits, func(_ permit, pending *pendingJoin) bool {
-		return pending.launch.GetGatewayId() == gatewayID ||
-			pending.launch.GetLeaseDeadlineUnixNanos() < time.Now().UnixNano()
+		return provision.GetVMName(pending.launch.GetGatewayId()) == provision.GetVMName(gatewayID) || pending.hasExpired()
 	})
+	maps.DeleteFunc(s.tenancies, func(_ string, t *tenancy) bool { return t.current.hasExpired() })
 }
 
 // ServeHTTP ignores write errors, after which the boot script reports its exit.
@@ -166,13 +178,18 @@ func (s *joinService) ServeHTTP(writer http.ResponseWriter, request *http.Reques
 	}
 	switch step {
 	case stepSession:
-		fmt.Fprintln(writer, s.issueToken(pending, stepBinary, stepLaunch, stepExit), pending.vm.Address)
+		fmt.Fprintln(writer, s.issueToken(pending, stepBinary, stepLaunch, stepNext, stepExit), pending.vm.Address)
+	case stepNext:
+		if next := s.waitForNextJoin(request.Context(), pending); next != nil {
+			fmt.Fprintln(writer, s.issueToken(next, stepLaunch, stepNext, stepExit), next.vm.Address)
+		}
 	case stepBinary:
 		_, _ = writer.Write(s.binary.Compressed)
 	case stepLaunch:
 		fmt.Fprint(writer, protojson.Format(pending.launch))
 	case stepExit:
-		if err := s.stopGateway(context.WithoutCancel(request.Context()), pending.launch.GetGatewayId()); err != nil {
+		gatewayID := s.getCurrentGatewayID(pending.launch.GetGatewayId())
+		if err := s.stopGateway(context.WithoutCancel(request.Context()), gatewayID); err != nil {
 			http.Error(writer, "the VM was not deleted", http.StatusBadGateway)
 		}
 	}

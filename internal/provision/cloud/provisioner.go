@@ -67,7 +67,8 @@ func New(config Config) *Provisioner {
 	}
 	p.join = &joinService{
 		binary: config.Binary, certificatePEM: config.CertificatePEM, stopGateway: p.StopGateway,
-		permits: map[permit]*pendingJoin{}, checksPeerAddress: config.ChecksPeerAddress, logger: config.Logger,
+		permits: map[permit]*pendingJoin{}, tenancies: map[string]*tenancy{},
+		checksPeerAddress: config.ChecksPeerAddress, logger: config.Logger,
 	}
 	for provider, driver := range config.Drivers {
 		p.inventories[provider] = &inventory{
@@ -88,6 +89,9 @@ func (p *Provisioner) GetJoinHandler() http.Handler { return p.join }
 
 // StartGateway keeps launch, which holds the gateway's private key, until the VM redeems its join token.
 func (p *Provisioner) StartGateway(ctx context.Context, launch *wire.Launch) error {
+	if launch.GetPreviousGatewayId() != "" {
+		return p.join.takeOverVM(launch)
+	}
 	if refusal, isRefused := p.refusals.Load(launch.GetRegion()); isRefused {
 		return refusal.(error)
 	}
@@ -164,6 +168,9 @@ func (p *Provisioner) AdoptGateway(gatewayID, regionName string) {
 
 // StopGateway fails for a VM that an earlier leader started, until it is adopted or a listing has shown it.
 func (p *Provisioner) StopGateway(ctx context.Context, gatewayID string) error {
+	if hasVM := p.join.closeTenancy(gatewayID); !hasVM {
+		return nil
+	}
 	p.join.revokeTokens(gatewayID)
 	ctx, cancel := context.WithTimeout(ctx, stopTimeout)
 	defer cancel()
@@ -177,7 +184,7 @@ func (p *Provisioner) deleteVM(ctx context.Context, gatewayID string) error {
 		case record.state == vmDeleted:
 			return nil
 		case exists:
-			err := known.driver.DeleteVM(ctx, record.region, gatewayID)
+			err := known.driver.DeleteVM(ctx, record.region, provision.GetVMName(gatewayID))
 			if err == nil {
 				known.setState(gatewayID, record.region, vmDeleted)
 			}
@@ -214,7 +221,9 @@ func (p *Provisioner) ListGateways(ctx context.Context) (gatewayIDs []string, _ 
 		return nil, errors.Join(failures...)
 	}
 	for _, known := range p.inventories {
-		gatewayIDs = append(gatewayIDs, known.listGateways()...)
+		for _, name := range known.listGateways() {
+			gatewayIDs = append(gatewayIDs, p.join.getCurrentGatewayID(name))
+		}
 	}
 	return gatewayIDs, nil
 }

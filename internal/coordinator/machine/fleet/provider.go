@@ -99,13 +99,14 @@ func (p *Provider) closeAccount(g *Gateway, billingEnd time.Time) {
 	p.fleet.RemoveGateway(g)
 }
 
-// ApplyListing applies the provider's list of all jobs' VMs, which was requested at requestTime.
+// ApplyListing applies the provider's list of all jobs' VM names, which was requested at requestTime.
+// A listed VM does not show that a gateway has taken it over.
 // A list may be stale or wrongly empty, so an omission counts only once it has lasted.
 func (p *Provider) ApplyListing(requestTime time.Time, isListed map[string]bool) {
 	for _, g := range p.fleet.gateways {
 		vm := &g.vm
 		switch {
-		case isListed[g.ID]:
+		case isListed[provision.GetVMName(g.ID)] && (g.Record.IsStartConfirmed || provision.GetVMName(g.ID) == g.ID):
 			p.confirmStart(g)
 			vm.absentSince = time.Time{}
 			vm.isAbsent = false

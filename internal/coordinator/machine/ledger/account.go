@@ -37,10 +37,14 @@ func (a *Account) computeVMCostUntil(unixNanos int64) units.Money {
 	return region.ComputeVMCost(lifetime) + units.Money(a.record.BootCost)
 }
 
-// ContinueRental makes a new account pay for the VM of previous from its own start on. That lowers its commitment.
+// ContinueRental makes a new account pay for the VM of previous from its own start on. That lowers its commitment,
+// unless a final lease of previous ends later than the account's.
 func (a *Account) ContinueRental(previous *Account) {
 	a.record.PriorNanos = max(previous.record.PriorNanos+a.record.StartUnixNanos-previous.record.StartUnixNanos, 1)
 	a.record.BootCost = 0
+	if a.record.IsLeaseFinal {
+		a.record.LeaseDeadlineUnixNanos = previous.record.LeaseDeadlineUnixNanos
+	}
 	a.updateTotals()
 }
 
