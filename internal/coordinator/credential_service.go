@@ -79,7 +79,10 @@ func (t *DelegationTable) Import(encoded []byte) error {
 	var entries map[string]exportedDelegation
 	err := json.Unmarshal(encoded, &entries)
 	for _, entry := range entries {
-		t.credentials.Store(delegationKey{entry.JobID, entry.LocationIndex}, delegation{entry.Credential, entry.PrecedesPause})
+		t.credentials.Store(
+			delegationKey{entry.JobID, entry.LocationIndex},
+			delegation{entry.Credential, entry.PrecedesPause},
+		)
 	}
 	return err
 }

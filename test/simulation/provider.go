@@ -57,7 +57,10 @@ type VM struct {
 }
 
 func (vm *VM) addCharges(invoice *Invoice, now time.Time) {
-	cost := vm.Region.ComputeAddedVMCost(vm.priorLifetime, min(now.Sub(vm.startTime), vm.ProviderDeadline.Sub(vm.startTime)))
+	cost := vm.Region.ComputeAddedVMCost(
+		vm.priorLifetime,
+		min(now.Sub(vm.startTime), vm.ProviderDeadline.Sub(vm.startTime)),
+	)
 	busyCost := min(vm.Region.VMPrice.ComputeCost(vm.busyTime), cost)
 	invoice.VMs += busyCost
 	invoice.IdleVMs += cost - busyCost
@@ -278,7 +281,10 @@ func (p *Provider) takeOverVM(launch *wire.Launch) error {
 	previous.Terminate()
 	p.HandoverCount++
 	p.addVM(VM{
-		Launch: launch, Region: previous.Region, Slot: previous.Slot, times: VMTimes{Boot: processStartTime, Stop: previous.times.Stop},
+		Launch:        launch,
+		Region:        previous.Region,
+		Slot:          previous.Slot,
+		times:         VMTimes{Boot: processStartTime, Stop: previous.times.Stop},
 		priorLifetime: previous.priorLifetime + p.s.Now.Sub(previous.startTime),
 	})
 	return nil

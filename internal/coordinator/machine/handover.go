@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/fleet"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/storage"
 )
 
 const (
@@ -20,7 +21,8 @@ const (
 // the next job. Under an account-wide quota, an idle VM would keep the jobs of other regions waiting.
 func mayPassVM(j *job, region string) bool {
 	described := j.terms.GetRegion(region)
-	return j.cluster.config.PassesVMs && !j.cluster.config.UsesHostPool && j.getSpec().IsEndpointRegion(region) && described.ProviderMaxVMs == 0 &&
+	return j.cluster.config.PassesVMs && !j.cluster.config.UsesHostPool && j.getSpec().IsEndpointRegion(region) &&
+		described.ProviderMaxVMs == 0 &&
 		described.VMBillingIncrement <= maxHandoverBillingIncrement
 }
 
@@ -32,6 +34,7 @@ func offerVM(j *job, g *fleet.Gateway) {
 		j.budget != nil && j.budget.Slack > j.terms.ComputeOpeningCost(g.Region)
 	if mayPassVM(j, g.Region) && c.awaitedRegions[g.Region] && !c.isSuspended && isAffordable {
 		g.OfferVM()
+		j.storage.AddChanges(storage.Status)
 	}
 }
 

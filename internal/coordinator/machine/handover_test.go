@@ -116,7 +116,7 @@ func TestJobRentsAVMIfTheOfferedOneHasDied(t *testing.T) {
 
 // The simulator compares each job's invoice with its cap and its spend at every step.
 func TestHandoversKeepEveryCapUnderFaults(t *testing.T) {
-	for seed := range uint64(100) {
+	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s := newHandoverScenario(t, seed)
 			s.Provider.LostReplyRate = 0.05

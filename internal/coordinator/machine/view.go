@@ -8,6 +8,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/activity"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/bottleneck"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/fleet"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/status"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/storage"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
@@ -30,7 +31,10 @@ func buildSnapshot(j *job, isProvisional bool) Snapshot {
 	if j.hasUnmarkedCommand() { // A loss of the replicated state would undo a lower cap.
 		view.MaxCostNanodollars = max(view.MaxCostNanodollars, int64(j.checkpoint.Durable.MaxCost))
 	}
-	nodes := status.ListNodes(j.id, j.fleet.Gateways())
+	nodes := status.ListNodes(
+		j.id,
+		slices.DeleteFunc(slices.Clone(j.fleet.Gateways()), (*fleet.Gateway).IsKeptForAnotherJob),
+	)
 	commands := CommandStatus{
 		Count: j.record.CommandCount, MarkedCount: j.checkpoint.Durable.CommandCount,
 		MarkFailure: j.checkpoint.GetCurrentFailure(j.record.Outcome),

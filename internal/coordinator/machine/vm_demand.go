@@ -98,7 +98,8 @@ func listTargets(j *job) map[string]int {
 		addRegions(c.awaitedRelays)
 	}
 	// The source VM of a job that is finishing is no surplus for others, because a queued job is about to get it.
-	if j.record.Outcome.IsTerminal() && j.fleet.Contains(func(g *fleet.Gateway) bool { return g.Region == spec.Source.Region }) {
+	if j.record.Outcome.IsTerminal() &&
+		j.fleet.Contains(func(g *fleet.Gateway) bool { return g.Region == spec.Source.Region }) {
 		addRegions([]string{spec.Source.Region})
 	}
 	if spec.HasFloor() && j.record.IsAdmitted && j.isWorking() {

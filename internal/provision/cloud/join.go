@@ -105,7 +105,11 @@ type joinService struct {
 func (s *joinService) registerJoin(launch *wire.Launch, driver Driver) (*pendingJoin, string, error) {
 	pending := &pendingJoin{launch: launch, driver: driver, created: make(chan struct{})}
 	s.mutex.Lock()
-	s.tenancies[launch.GetGatewayId()] = &tenancy{current: pending, formerIDs: map[string]bool{}, changed: make(chan struct{})}
+	s.tenancies[launch.GetGatewayId()] = &tenancy{
+		current:   pending,
+		formerIDs: map[string]bool{},
+		changed:   make(chan struct{}),
+	}
 	s.mutex.Unlock()
 	var coordinators []string
 	for _, peer := range launch.GetCoordinators() {

@@ -26,6 +26,9 @@ func (g *Gateway) OfferVM() {
 	}
 }
 
+// IsKeptForAnotherJob reports whether the gateway's VM is offered, or about to be taken over.
+func (g *Gateway) IsKeptForAnotherJob() bool { return g.vm.offer != nil }
+
 // IsOffered reports whether another job may take over the gateway's VM.
 func (g *Gateway) IsOffered() bool { return g.vm.offer != nil && !g.vm.offer.isAccepted }
 

@@ -26,7 +26,7 @@ func (c *CoordinatorConfig) UseClouds(
 		server.Route{Path: cloud.JoinPath, Handler: provisioner.GetJoinHandler(), ChecksOwnToken: true})
 	c.SharesCredentials = true
 	c.Lease = cmp.Or(c.Lease, cloud.DefaultLease)
-	c.PassesVMs = true
+	c.passesVMs = true
 	c.Rental.IsLeaseFinal = true
 	c.Rental.ShutdownTime = cmp.Or(c.Rental.ShutdownTime, cloud.DefaultShutdownTime)
 	c.Rental.BootBytes = binary.ComputeDownloadBytes()

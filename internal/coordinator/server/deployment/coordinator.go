@@ -58,6 +58,8 @@ type CoordinatorConfig struct {
 	// Lease is zero to derive it from each job's slack.
 	Lease  time.Duration
 	Rental funding.Rental
+	// passesVMs is set if Provisioner can start a gateway on the VM of another.
+	passesVMs bool
 	// Routes are served in addition to the usual ones.
 	Routes []server.Route
 	// ElectionTimeout is zero to derive it from the round trips between the coordinators.
@@ -140,7 +142,7 @@ func RunCoordinator(ctx context.Context, config CoordinatorConfig) error {
 			Machine: machine.Config{
 				Profile: config.Profile.Scale(config.Scale), WorkStoreURL: config.WorkStoreURL, LeaseDuration: config.Lease,
 				PacketOverhead: config.PacketOverhead, ChecksStoreIdentity: true, Rental: config.Rental,
-				UsesHostPool: description.pool != nil, Supervision: config.Supervision,
+				UsesHostPool: description.pool != nil, PassesVMs: config.passesVMs, Supervision: config.Supervision,
 			},
 		},
 		DataDirectory: config.DataDirectory, Bootstrap: config.Bootstrap, Listener: listener, Routes: routes,
