@@ -29,6 +29,7 @@ func TestWritesOfOneJobShareACommit(t *testing.T) {
 func TestFinishedJobsThatExceedOneCommitAreRebuiltWithoutNewMarks(t *testing.T) {
 	const jobCount, sourceURLBytes = 1000, 2 * maxCommitBytes / 1000
 	f := newFixture(t)
+	f.config.Machine.FinishedBatchSize = jobCount
 	l, err := startLeader(t.Context(), f.config, f.term)
 	require.NoError(t, err)
 	defer l.shutDown()

@@ -10,8 +10,22 @@ import (
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/finished"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/storage"
+	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
+
+// readUnbatchedMarks returns the marks that FinishRestore needs. In a directory it opens none of a batched job's
+// directories. A bucket lists a thousand marks per request, which is faster than one request for each other job.
+func (l *leader) readUnbatchedMarks() ([]*wire.Mark, error) {
+	if _, isDirectory := storeurl.GetDirectory(l.config.Machine.WorkStoreURL); !isDirectory || !l.machine.HasBatches() {
+		return l.work.readMarks(l.ctx, l.machine.LookupFinalMark)
+	}
+	directories, err := l.work.listMarkDirectories(l.ctx, l.machine.IsRestoredInBatch)
+	if err != nil {
+		return nil, err
+	}
+	return l.work.readMarksIn(l.ctx, directories, l.machine.LookupFinalMark)
+}
 
 // A batchReader reads the statuses of the jobs in one finished.Table from the replicated state.
 type batchReader struct {

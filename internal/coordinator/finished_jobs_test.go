@@ -12,11 +12,13 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/storage"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// startWithFinishedJobs returns a coordinator that has rebuilt job-00 to job-19 from marks, and the statuses that it
-// published. Every fifth is a link probe.
+// startWithFinishedJobs returns a coordinator that has rebuilt job-00 to job-19 from marks, and the statuses that one
+// without batches publishes. Every fifth is a link probe.
 func startWithFinishedJobs(t *testing.T) (f *fixture, statuses []*hopcopyv1.Job) {
 	f = newFixture(t)
 	f.config.Machine.FinishedBatchSize = 3
@@ -38,12 +40,17 @@ func startWithFinishedJobs(t *testing.T) (f *fixture, statuses []*hopcopyv1.Job)
 		}
 		marks = append(marks, &wire.Mark{Sequence: 1, Amount: int64(index), Outcome: job.State, Job: job})
 	}
-	l.machine.FinishRestore(marks)
-	require.NoError(t, l.commitEvents(l.handleTick))
-	for _, snapshot := range l.status.listJobs().Snapshots {
+	now := time.Now()
+	config := f.config.Machine
+	config.FinishedBatchSize = len(marks)
+	unbatched := machine.New(config, [32]byte{}, now)
+	unbatched.FinishRestore(marks)
+	for _, snapshot := range unbatched.Flush().Snapshots {
 		statuses = append(statuses, snapshot.Job)
 	}
 	require.Len(t, statuses, len(marks))
+	l.machine = machine.New(f.config.Machine, [32]byte{}, now)
+	l.machine.FinishRestore(marks)
 	require.NoError(t, l.commitEvents(l.handleTick))
 	require.Len(t, l.status.listJobs().Snapshots, 5)
 	return f, statuses
@@ -88,4 +95,23 @@ func TestPagesMergeTheMachinesJobsWithTheBatches(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestNewLeaderReadsOnlyTheMarksOfJobsThatNoBatchHas(t *testing.T) {
+	f, statuses := startWithFinishedJobs(t)
+	unknown := proto.CloneOf(statuses[1])
+	unknown.Id = "job-20"
+	for _, job := range append(statuses, unknown) {
+		require.NoError(t, f.leader.Load().work.writeMark(t.Context(), &wire.Mark{Sequence: 1, Job: job}))
+	}
+	l := f.leader.Load()
+	l.machine = machine.New(f.config.Machine, [32]byte{}, time.Now())
+	require.NoError(t, f.term.LoadState(t.Context(), storage.KeyPrefix, l.machine.RestoreRecord))
+	marks, err := l.readUnbatchedMarks()
+	require.NoError(t, err)
+	var ids []string
+	for _, mark := range marks {
+		ids = append(ids, mark.Job.Id)
+	}
+	require.Equal(t, []string{"job-15", "job-16", "job-17", "job-18", "job-19", "job-20"}, ids)
 }

@@ -101,7 +101,7 @@ func (l *leader) loadMachine() error {
 	if err := l.term.LoadState(l.ctx, storage.KeyPrefix, l.machine.RestoreRecord); err != nil {
 		return fmt.Errorf("load the replicated state: %w", err)
 	}
-	marks, err := l.work.readMarks(l.ctx, l.machine.LookupFinalMark)
+	marks, err := l.readUnbatchedMarks()
 	if err != nil {
 		return fmt.Errorf("read the spend marks in the work store: %w", err)
 	}

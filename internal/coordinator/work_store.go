@@ -102,18 +102,38 @@ func (w workStore) deleteMarksBefore(ctx context.Context, mark *wire.Mark) error
 	return nil
 }
 
+// listMarkDirectories returns the directory of each job's marks, without those for which isExcluded holds.
+func (w workStore) listMarkDirectories(ctx context.Context, isExcluded func(jobID string) bool) ([]string, error) {
+	var directories []string
+	err := store.VisitChildren(ctx, w.Store, path.Join(store.MetadataDirectory, markDirectory)+"/", func(key string) {
+		if jobID := path.Base(key); strings.HasSuffix(key, "/") && !isExcluded(jobID) {
+			directories = append(directories, path.Join(markDirectory, jobID))
+		}
+	})
+	return directories, err
+}
+
 // readMarks returns the newest mark of each job. It ignores files of other programs,
 // and reads only the marks for which lookupKnownMark returns nil.
 func (w workStore) readMarks(
 	ctx context.Context, lookupKnownMark func(jobID string, sequence uint64) *wire.Mark,
 ) ([]*wire.Mark, error) {
+	return w.readMarksIn(ctx, []string{markDirectory}, lookupKnownMark)
+}
+
+// readMarksIn is readMarks for the marks below directories.
+func (w workStore) readMarksIn(
+	ctx context.Context, directories []string, lookupKnownMark func(jobID string, sequence uint64) *wire.Mark,
+) ([]*wire.Mark, error) {
 	newestNames := map[string]string{}
-	for name, err := range w.ListMetadata(ctx, markDirectory) {
-		if err != nil {
-			return nil, err
-		}
-		if markNamePattern.MatchString(name) {
-			newestNames[path.Dir(name)] = name
+	for _, directory := range directories {
+		for name, err := range w.ListMetadata(ctx, directory) {
+			if err != nil {
+				return nil, err
+			}
+			if markNamePattern.MatchString(name) {
+				newestNames[path.Dir(name)] = name
+			}
 		}
 	}
 	names := slices.Sorted(maps.Values(newestNames))

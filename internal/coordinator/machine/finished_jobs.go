@@ -2,6 +2,7 @@ package machine
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -49,16 +50,20 @@ func (c *cluster) restoreFinishedBatch(batch *wire.FinishedBatch) {
 	}
 }
 
-// isRestoredInBatch reports, before FinishRestore returns, whether a restored batch has the job.
-func (c *cluster) isRestoredInBatch(jobID string) bool {
-	_, exists := c.finished.restoredIDHashes[finished.HashKey(jobID)]
+// HasBatches reports whether any finished job has left the machine.
+func (m *Machine) HasBatches() bool { return len(m.cluster.finished.table) > 0 }
+
+// IsRestoredInBatch reports, before FinishRestore returns, whether a restored batch has the job.
+func (m *Machine) IsRestoredInBatch(jobID string) bool {
+	_, exists := m.cluster.finished.restoredIDHashes[finished.HashKey(jobID)]
 	return exists
 }
 
 // dropBatchedJobs deletes the records of the jobs that are also in a batch. A term can end between the two commits.
-func dropBatchedJobs(c *cluster) {
+func (m *Machine) dropBatchedJobs() {
+	c := m.cluster
 	for _, j := range slices.Clone(c.jobs) {
-		if c.isRestoredInBatch(j.id) {
+		if m.IsRestoredInBatch(j.id) {
 			c.removeJobs(j)
 			c.output.deletePrefix(storage.FormatJobPrefix(j.id))
 		}
@@ -72,11 +77,19 @@ func canLeaveMachine(j *job) bool {
 		len(j.record.PendingNotifications) == 0
 }
 
-// batchFinishedJobs moves the earliest finished jobs to batches, and leaves at least one batch of them in the machine.
+// getBatchSize returns the number of finished jobs that leave the machine together, and that stay in it at least.
 // A rented coordinator keeps all, because its clients save their statuses.
+func (c *cluster) getBatchSize() int {
+	if c.config.Rental.Coordinator.Name != "" {
+		return math.MaxInt / 2
+	}
+	return cmp.Or(c.config.FinishedBatchSize, defaultFinishedBatchSize)
+}
+
+// batchFinishedJobs moves the earliest finished jobs to batches.
 func batchFinishedJobs(c *cluster) {
-	size := cmp.Or(c.config.FinishedBatchSize, defaultFinishedBatchSize)
-	if len(c.jobs) < 2*size || c.config.Rental.Coordinator.Name != "" {
+	size := c.getBatchSize()
+	if len(c.jobs) < 2*size {
 		return
 	}
 	var leaving []*job
@@ -95,11 +108,7 @@ func batchFinishedJobs(c *cluster) {
 	leaving = leaving[:size*min(len(leaving)/size-1, maxFlushBatchCount)]
 	table := c.finished.table
 	for jobs := range slices.Chunk(leaving, size) {
-		batch, details := finished.BuildBatch(table.ChooseNumber(), describeFinishedJobs(jobs))
-		table = table.PutBatch(batch)
-		// A large output is committed in this order, so no job's records are deleted before its batch exists.
-		c.output.putRecord(storage.FormatDetailsKey(batch.Number), &wire.Record{Kind: &wire.Record_Details{Details: details}})
-		c.output.putRecord(storage.FormatBatchKey(batch.Number), &wire.Record{Kind: &wire.Record_Batch{Batch: batch}})
+		table = emitBatch(c, table, jobs)
 	}
 	for _, j := range leaving {
 		c.output.deletePrefix(storage.FormatJobPrefix(j.id))
@@ -107,6 +116,43 @@ func batchFinishedJobs(c *cluster) {
 	}
 	c.removeJobs(leaving...)
 	c.setFinishedTable(table)
+}
+
+// emitBatch returns table with a new batch of jobs. A large output is committed in order, so the batch exists before
+// any later write deletes their records.
+func emitBatch(c *cluster, table finished.Table, jobs []*job) finished.Table {
+	batch, details := finished.BuildBatch(table.ChooseNumber(), describeFinishedJobs(jobs))
+	c.output.putRecord(storage.FormatDetailsKey(batch.Number), &wire.Record{Kind: &wire.Record_Details{Details: details}})
+	c.output.putRecord(storage.FormatBatchKey(batch.Number), &wire.Record{Kind: &wire.Record_Batch{Batch: batch}})
+	return table.PutBatch(batch)
+}
+
+// rebuildFinishedJobs batches the earliest of the jobs that only final marks describe, without storing their records.
+// It returns the other marks.
+func rebuildFinishedJobs(c *cluster, marks []*wire.Mark) (others []*wire.Mark) {
+	var final []*wire.Mark
+	for _, mark := range marks {
+		if c.jobsByID[mark.Job.Id] == nil && mark.Job.State.IsTerminal() && len(mark.PendingNotifications) == 0 {
+			final = append(final, mark)
+		} else {
+			others = append(others, mark)
+		}
+	}
+	size := c.getBatchSize()
+	if len(final) < 2*size {
+		return marks
+	}
+	slices.SortFunc(final, func(a, b *wire.Mark) int { return hopcopyv1.CompareSubmitOrder(a.Job, b.Job) })
+	batchedCount := size * (len(final)/size - 1)
+	for chunk := range slices.Chunk(final[:batchedCount], size) {
+		jobs := make([]*job, len(chunk))
+		for index, mark := range chunk {
+			jobs[index] = newJobForMark(c, mark)
+			compareWithMark(jobs[index], mark)
+		}
+		c.finished.table = emitBatch(c, c.finished.table, jobs)
+	}
+	return append(others, final[batchedCount:]...)
 }
 
 func describeFinishedJobs(jobs []*job) (described []finished.Job) {

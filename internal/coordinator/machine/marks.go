@@ -128,7 +128,7 @@ func (m *Machine) HandleMarkResult(mark *wire.Mark, err error) {
 // LookupFinalMark returns the mark with the given sequence if the restored records show that it was issued after
 // its job finished, and otherwise nil. Such a mark need not be read from the work store for FinishRestore.
 func (m *Machine) LookupFinalMark(jobID string, sequence uint64) *wire.Mark {
-	if m.cluster.isRestoredInBatch(jobID) {
+	if m.IsRestoredInBatch(jobID) {
 		return &wire.Mark{Sequence: sequence, Job: &hopcopyv1.Job{Id: jobID}}
 	}
 	j, exists := m.cluster.jobsByID[jobID]

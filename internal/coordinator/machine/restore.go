@@ -57,18 +57,24 @@ func (m *Machine) restoreRecord(j *job, record *wire.Record) error {
 	return nil
 }
 
+// newJobForMark returns the job of a mark whose records are lost, for compareWithMark.
+func newJobForMark(c *cluster, mark *wire.Mark) *job {
+	return newJob(c, &wire.JobRecord{Job: &hopcopyv1.Job{Id: mark.Job.Id, Spec: mark.Job.Spec, Bill: &hopcopyv1.Bill{}}})
+}
+
 // FinishRestore compares the restored records with marks, the newest mark of each job in the work store.
 // A mark without a job spec stands for a corrupt file.
 func (m *Machine) FinishRestore(marks []*wire.Mark) {
-	dropBatchedJobs(m.cluster)
+	m.dropBatchedJobs()
+	marks = rebuildFinishedJobs(m.cluster, slices.DeleteFunc(slices.Clone(marks), func(mark *wire.Mark) bool {
+		return m.IsRestoredInBatch(mark.Job.Id)
+	}))
 	m.cluster.setFinishedTable(m.cluster.finished.table)
 	marksByJobID := map[string]*wire.Mark{}
 	for _, mark := range marks {
 		marksByJobID[mark.Job.Id] = mark
-		if m.cluster.jobsByID[mark.Job.Id] == nil && mark.Job.Spec != nil && !m.cluster.isRestoredInBatch(mark.Job.Id) {
-			m.cluster.addJob(newJob(m.cluster, &wire.JobRecord{
-				Job: &hopcopyv1.Job{Id: mark.Job.Id, Spec: mark.Job.Spec, Bill: &hopcopyv1.Bill{}},
-			}))
+		if m.cluster.jobsByID[mark.Job.Id] == nil && mark.Job.Spec != nil {
+			m.cluster.addJob(newJobForMark(m.cluster, mark))
 		}
 	}
 	m.cluster.finished.restoredIDHashes = nil

@@ -41,3 +41,8 @@ func (d guardedDirectory) DeleteMetadata(ctx context.Context, name string) error
 	}
 	return d.Store.DeleteMetadata(ctx, name)
 }
+
+// VisitChildren implements store.DirectoryLister.
+func (d guardedDirectory) VisitChildren(ctx context.Context, directory string, visit func(key string)) error {
+	return store.VisitChildren(ctx, d.Store, directory, visit)
+}

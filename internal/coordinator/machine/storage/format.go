@@ -19,10 +19,10 @@ import (
 //	jobs/ID/3-segments/PASS/INDEX
 //	jobs/ID/4-gateways/GATEWAY_ID
 //
-// A batch of finished jobs has two keys, of which a leader restores only the first:
+// A batch of finished jobs has two keys, which ParseJobID takes for two jobs. A leader restores only the first:
 //
-//	jobs/!finished/NUMBER
-//	details/NUMBER
+//	jobs/!finished-NUMBER
+//	details-NUMBER
 const (
 	// KeyPrefix starts every key of a job.
 	KeyPrefix = "jobs/"
@@ -94,7 +94,7 @@ func FormatGatewayKey(jobID, gatewayID string) string {
 }
 
 // FormatBatchKey returns the key of a wire.FinishedBatch.
-func FormatBatchKey(number uint64) string { return fmt.Sprintf("%s!finished/%016x", KeyPrefix, number) }
+func FormatBatchKey(number uint64) string { return fmt.Sprintf("%s!finished-%016x", KeyPrefix, number) }
 
 // FormatDetailsKey returns the key of a wire.FinishedDetails.
-func FormatDetailsKey(number uint64) string { return fmt.Sprintf("details/%016x", number) }
+func FormatDetailsKey(number uint64) string { return fmt.Sprintf("details-%016x", number) }
