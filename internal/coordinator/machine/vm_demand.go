@@ -97,8 +97,8 @@ func listTargets(j *job) map[string]int {
 		raiseTargets(c.goal.Targets)
 		addRegions(c.awaitedRelays)
 	}
-	// The source VM of a job that is finishing is no surplus for others, because a queued job is about to get it.
-	if j.record.Outcome.IsTerminal() &&
+	// The source VM of a job that is finishing is no surplus for others, because a queued job is about to take it over.
+	if j.record.Outcome.IsTerminal() && mayPassVM(j, spec.Source.Region) &&
 		j.fleet.Contains(func(g *fleet.Gateway) bool { return g.Region == spec.Source.Region }) {
 		addRegions([]string{spec.Source.Region})
 	}
