@@ -96,7 +96,7 @@ func parseSince(text string) (time.Time, error) {
 // listWorkStoreURLs starts no coordinator.
 func (o *globalOptions) listWorkStoreURLs(command *cobra.Command) ([]string, error) {
 	if o.rented != nil {
-		return o.rented.ListWorkStoreURLs(), nil
+		return o.rented.ListHistoryURLs(command.Context())
 	}
 	if o.isRemote() {
 		remote, err := o.fetchRemoteCluster(command)

@@ -19,6 +19,16 @@ type BucketDeletion struct {
 	DiscardsHistory bool
 }
 
+// ListHistoryURLs is ListWorkStoreURLs, but fails if the Settings lack a work store that another machine has used.
+func (c *Cluster) ListHistoryURLs(ctx context.Context) ([]string, error) {
+	regions, err := c.listUnknownRegions(ctx)
+	if len(regions) > 0 {
+		err = fmt.Errorf("the history includes the jobs from %s, but %s has no work store for that region; copy "+
+			"work_stores from the machine that ran them, or name the stores to read with --work-store", regions[0], c.configPath)
+	}
+	return c.ListWorkStoreURLs(), err
+}
+
 // preserveHistory must succeed before a work bucket is deleted. No job may be running.
 func (c *Cluster) preserveHistory(ctx context.Context, deletion *BucketDeletion) error {
 	if deletion.Export != nil {

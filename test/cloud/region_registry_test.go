@@ -33,6 +33,7 @@ func TestCopiedConfigurationDoesNotIgnoreANewerWorkStore(t *testing.T) {
 
 	f.cli = f.buildSecondCLI()
 	require.Contains(t, f.cli.RunCommand(f.ctx, f.buildCopyArguments()...).Stderr, "has no work store for that region")
+	require.Contains(t, f.cli.RunCommand(f.ctx, "history", "**").Stderr, "has no work store for that region")
 	isFailing.Store(true)
 	require.Contains(t, f.cli.RunCommand(f.ctx, "cleanup").Stderr, "cleanup needs --force")
 	isFailing.Store(false)

@@ -112,12 +112,14 @@ func (w *world) getRowContent(row record.Row) history.Content {
 	return w.contentsByChecksum[hex.EncodeToString(row.Checksum[:])]
 }
 
-// checkReportsAfterEmptying removes all of the destinations of the jobs that are done. Their reports must not change.
+// checkReportsAfterEmptying removes all of each job's destinations. The report of a job that is done must not change,
+// and that of another must keep the copies that its status counts.
 func (w *world) checkReportsAfterEmptying() {
-	doneJobs := slices.DeleteFunc(w.endedJobs, func(ended endedJob) bool {
-		return ended.job.GetState() != hopcopyv1.JobState_JOB_STATE_DONE
-	})
-	for _, ended := range doneJobs {
+	for _, ended := range w.endedJobs {
+		isDone := ended.job.GetState() == hopcopyv1.JobState_JOB_STATE_DONE
+		if slices.ContainsFunc(ended.job.GetDestinations(), (*hopcopyv1.DestinationProgress).GetHasInexactCounts) {
+			continue
+		}
 		w.buckets.RunLocked(func() {
 			for _, root := range ended.copied.Destinations {
 				bucket, prefix := w.locatePath(root)
@@ -134,6 +136,9 @@ func (w *world) checkReportsAfterEmptying() {
 		}
 		for _, changed := range slices.Sorted(maps.Keys(ended.rows)) {
 			expected, actual := ended.rows[changed], rows[changed]
+			if !isDone && expected.Status != string(report.StatusCopied) {
+				continue
+			}
 			if actual.Status != expected.Status && expected.Status != string(report.StatusUnproven) ||
 				actual.Content != expected.Content && expected.Content != "" &&
 					(actual.Content != "" || expected.Status == string(report.StatusCopied)) {
