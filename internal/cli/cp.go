@@ -163,7 +163,7 @@ func (o *globalOptions) validateLocalJob(command *cobra.Command, spec *hopcopyv1
 			return fmt.Errorf("destination %q is inside the state directory %q", destination.GetUrl(), local.Directory)
 		}
 	}
-	network, _, err := local.LoadProfile(options)
+	network, err := local.LoadRegions(options)
 	if err != nil {
 		return err
 	}

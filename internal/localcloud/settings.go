@@ -177,6 +177,16 @@ func (c Cluster) LoadProfile(options Options) (*profile.Profile, float64, error)
 	return c.loadProfile(options, (*profile.Profile).OverlayPrices)
 }
 
+// LoadRegions returns a profile with the regions of LoadProfile. For a running cluster, which has validated its
+// profile, it may lack all else.
+func (c Cluster) LoadRegions(options Options) (*profile.Profile, error) {
+	if stored, err := c.readSettings(); err == nil && stored.ProfileDirectory != "" && c.OutlivesCommands() {
+		return profile.LoadRegions(cmp.Or(options.ProfileDirectory, c.joinPath("profile")))
+	}
+	network, _, err := c.LoadProfile(options)
+	return network, err
+}
+
 func (c Cluster) loadProfile(options Options, overlayPrices func(*profile.Profile, string) (*profile.Profile, error),
 ) (*profile.Profile, float64, error) {
 	stored, err := c.readSettings()

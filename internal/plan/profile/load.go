@@ -28,6 +28,21 @@ func Load(directory string) (*Profile, error) {
 	return loadFiles(directory, func(path string) (io.ReadCloser, error) { return os.Open(path) })
 }
 
+// LoadRegions returns a profile with only the regions of the one in directory. Load spends nearly all its time on links.
+func LoadRegions(directory string) (*Profile, error) {
+	l := &loader{regionNames: map[string]bool{}}
+	openFile := func(path string) (io.ReadCloser, error) { return os.Open(path) }
+	if err := readTable(
+		openFile,
+		filepath.Join(directory, regionsFile),
+		(*regionRow).bindColumns,
+		l.addRegion,
+	); err != nil {
+		return nil, fmt.Errorf("load profile: %w", err)
+	}
+	return New(l.regions, nil, Tariff{}), nil
+}
+
 // LoadOrBuiltin is Load, except that an empty directory name selects Builtin.
 func LoadOrBuiltin(directory string) (*Profile, error) {
 	if directory == "" {
