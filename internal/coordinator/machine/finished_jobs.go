@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	defaultFinishedBatchSize = 128
+	defaultFinishedBatchSize = 64
 	// maxFlushBatchCount bounds the time of a Flush after a restore of many finished jobs.
 	maxFlushBatchCount = 8
 )
