@@ -46,7 +46,7 @@ func buildSpec(copied *history.Copy) *hopcopyv1.JobSpec {
 		Selection: &hopcopyv1.Selection{
 			Rules: convertRules(copied.Rules), Existing: policies[copied.Existing], DeleteRemoved: copied.Deletes,
 			DeliverOnce: copied.DeliversOnce, SkipArchived: copied.SkipsArchived, MinAgeSeconds: copied.MinAge.Seconds(),
-			DeleteExcluded: copied.DeletesExcluded,
+			DeleteExcluded: copied.DeletesExcluded, ConfirmMounts: copied.ConfirmsMounts,
 		},
 	}
 	spec.Selection.Directories = selection.NewDirectories(copied.Directories...)
@@ -161,6 +161,13 @@ func (w *world) isCopy(root history.Path) bool {
 
 func (j *jobRun) submitJob(spec *hopcopyv1.JobSpec) (*hopcopyv1.Job, error) {
 	defer close(j.submitted)
+	fileList, err := uploadFileList(j.ctx, j.spec.ListedKeys)
+	if fileList != nil {
+		spec.Selection.FileList = fileList
+	}
+	if err := cmp.Or(err, j.world.locateDirectory(j.spec.Source, spec.Source)); err != nil {
+		return nil, err
+	}
 	// As in cp, an empty source is not an error of the check.
 	isDestination := func(location *hopcopyv1.Location) bool { return location != spec.GetSource() }
 	if _, err := jobspec.CheckStores(j.ctx, spec, noRemotes, isDestination); err != nil {

@@ -19,6 +19,7 @@ var regionsByBucket = assignRegions()
 
 func assignRegions() map[string]string {
 	regions := map[string]string{"A": "aws:east", "B": "aws:west", "C": "aws:west", "G": "gcp:north", "H": "gcp:south"}
+	regions[history.DirectoryBucket] = regions["A"]
 	for index, name := range history.PartnerBuckets {
 		regions[name] = regions[[]string{"G", "H"}[index%2]]
 	}

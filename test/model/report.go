@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -95,21 +96,26 @@ func (w *world) compareCounts(job *hopcopyv1.Job, rows []report.Result) {
 	}
 	for index, progress := range job.GetDestinations() {
 		counts := map[report.Status]int64{}
+		var withdrawnCount int64
 		for _, row := range rows {
 			if row.ReportedIndex == index {
 				counts[row.Status]++
+				if row.Checksum == "" && isSentinel(job, row.Text) {
+					withdrawnCount++
+				}
 			}
 		}
 		// The status cannot know that a receipt was lost or invalidated after its task.
 		if counts[report.StatusUnproven] == 0 {
-			w.compareDestination(job, index, progress, counts)
+			w.compareDestination(job, index, progress, counts, withdrawnCount)
 		}
 	}
 }
 
 // compareDestination checks the status of one destination against the number of its rows with each status.
+// withdrawnCount is the number of sentinels without a receipt, which the job may have withdrawn.
 func (w *world) compareDestination(job *hopcopyv1.Job, index int, progress *hopcopyv1.DestinationProgress,
-	rowCounts map[report.Status]int64,
+	rowCounts map[report.Status]int64, withdrawnCount int64,
 ) {
 	statusCounts := report.ListStatusCounts(progress.GetCounts())
 	maps.DeleteFunc(statusCounts, func(_ report.Status, count int64) bool { return count == 0 })
@@ -131,8 +137,7 @@ func (w *world) compareDestination(job *hopcopyv1.Job, index int, progress *hopc
 	if progress.GetHasInexactCounts() {
 		w.coverage.addCase("inexact counts")
 		// Only the withdrawal of a sentinel takes a receipt back.
-		isExact = mayLackRecount(job) &&
-			(progress.GetObjectsVerified() <= verifiedCount || len(job.GetSpec().GetSelection().GetPublishLast()) > 0)
+		isExact = mayLackRecount(job) && progress.GetObjectsVerified() <= verifiedCount+withdrawnCount
 	}
 	if !isExact {
 		w.model.AddViolation("status differs from report",
@@ -140,6 +145,10 @@ func (w *world) compareDestination(job *hopcopyv1.Job, index int, progress *hopc
 			statusCounts, progress.GetObjectsVerified(), progress.GetOmissions().GetObjectsDeferred(),
 			progress.GetHasInexactCounts(), rowCounts)
 	}
+}
+
+func isSentinel(job *hopcopyv1.Job, key string) bool {
+	return slices.Contains(job.GetSpec().GetSelection().GetPublishLast(), path.Base(key))
 }
 
 func hasNamedFailure(job *hopcopyv1.Job, key string) bool {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -57,6 +58,8 @@ type world struct {
 	bytesByContent     map[history.Content][]byte
 	objectChanges      map[objectChange]bool
 	endedJobs          []endedJob
+	// temporaryDirectory is empty until openDirectory has created it.
+	temporaryDirectory string
 	// lastRows is the report of the last job.
 	lastRows map[history.Path]oracle.Row
 }
@@ -100,6 +103,7 @@ func runHistory(
 		cancel()
 		clock.Wait()
 		time.Sleep(time.Minute) // The processes unwind.
+		_ = os.RemoveAll(w.temporaryDirectory)
 	}()
 	var err error
 	w.cluster, err = cluster.Start(ctx, cluster.Config{
@@ -179,6 +183,8 @@ func (w *world) runStep(step history.Step) {
 	case history.VerbLatency:
 		w.faults.setLatencySeed(step.Seed)
 	case history.VerbShards, history.VerbStream: // They have configured the cluster.
+	case history.VerbLoseMounts:
+		w.loseMountRecords(step.Path)
 	case history.VerbExpect:
 		w.checkExpectation(step)
 	case history.VerbSleep:
@@ -285,7 +291,13 @@ func (w *world) observeChange(change membucket.Change) {
 	w.logChange(change, caller)
 	root, isMarker := strings.CutSuffix(string(path), markerName)
 	switch {
+	case change.Request == nil && isMetadata(change.Name):
 	case change.Request == nil:
+		if change.Bucket.Name == history.DirectoryBucket {
+			if err := w.mirrorChange(key, change.New); err != nil {
+				w.model.AddViolation("directory error", "%v", err)
+			}
+		}
 		w.noteChange("", path, w.convertObject(change.New))
 		w.model.RecordEdit(path, w.convertObject(change.New))
 	case change.Bucket.Name == workBucket:

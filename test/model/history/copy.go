@@ -41,11 +41,13 @@ type Copy struct {
 	Filters                                             map[Path][]Rule
 	Deletes, DeliversOnce, PublishesLast, SkipsArchived bool
 	IsCompleteOnly, DeletesExcluded                     bool
-	AssumesCompression                                  bool
+	AssumesCompression, ConfirmsMounts                  bool
 	MinAge                                              time.Duration
 	// Directories holds those of --directory, each with its final "/".
 	Directories []string
 	Suppliers   []string
+	// ListedKeys holds the keys of --files-from.
+	ListedKeys []string
 	// IsBackground means that the next cp or sleep does not wait for the job's end.
 	IsBackground bool
 	// MaxCostUSD is the first cap. A job that pauses is resumed with the cap that it requires.
@@ -71,6 +73,8 @@ func parseCopy(arguments []string) (*Copy, error) {
 	flags.DurationVar(&c.MinAge, "min-age", 0, "")
 	flags.Float64Var(&c.MaxCostUSD, "max-cost", GenerousCostUSD, "")
 	flags.StringArrayVar(&c.Directories, "directory", nil, "")
+	flags.BoolVar(&c.ConfirmsMounts, "confirm-mounts", false, "")
+	flags.StringSliceVar(&c.ListedKeys, "files-from", nil, "")
 	flags.StringArrayVar(&c.Suppliers, "supplier", nil, "")
 	flags.BoolVar(&c.IsBackground, "background", false, "")
 	flags.Func("rule", "", c.addRule)

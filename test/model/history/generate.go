@@ -37,6 +37,9 @@ var flagChoices = []flagChoice{
 // completeOnlyProbability applies to each job with --publish-last.
 const completeOnlyProbability = 0.25
 
+// fileListProbability applies to each job that may have a file list.
+const fileListProbability = 0.15
+
 // faults holds the actions that share one event's trigger.
 var faults = [][]string{
 	{"crash"},
@@ -364,6 +367,7 @@ func (g *generator) addCopy() {
 	if slices.Contains(words, "--publish-last") && g.completeOnlyRand.Float64() < completeOnlyProbability {
 		words = append(words, "--complete-only")
 	}
+	words = append(words, g.drawFileList(words))
 	if !slices.Contains(words, "--deliver-once") {
 		words = append(words, supplierFlags...)
 	}
@@ -374,6 +378,21 @@ func (g *generator) addCopy() {
 	for eventCount := 0; eventCount < 3 && g.drawBool(g.faultProbability); eventCount++ {
 		g.addEvents()
 	}
+}
+
+// drawFileList returns "" or a --files-from for the command of words. The source may lack some of its keys.
+func (g *generator) drawFileList(words []string) string {
+	isIncompatible := func(word string) bool { return strings.HasPrefix(word, "--delete") || word == "--complete-only" }
+	if slices.ContainsFunc(words, isIncompatible) || !g.drawBool(fileListProbability) {
+		return ""
+	}
+	listed := drawSubset(g, g.keys, 1+g.IntN(len(g.keys)))
+	if strings.HasSuffix(words[1], "/run1/") {
+		for index := range listed {
+			listed[index] = strings.TrimPrefix(listed[index], "run1/")
+		}
+	}
+	return "--files-from=" + strings.Join(listed, ",")
 }
 
 // addVerificationJob edits nothing during the job, so that a local verify must have the same findings.

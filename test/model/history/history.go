@@ -36,23 +36,24 @@ type Verb string
 
 // The verbs of steps. Those up to VerbRelease are also actions.
 const (
-	VerbPut       Verb = "put"
-	VerbEdit      Verb = "edit"
-	VerbRelabel   Verb = "relabel"
-	VerbTouch     Verb = "touch"
-	VerbRemove    Verb = "remove"
-	VerbConsume   Verb = "consume"
-	VerbArchive   Verb = "archive"
-	VerbRelease   Verb = "release"
-	VerbCorrupt   Verb = "corrupt"
-	VerbLatency   Verb = "latency"
-	VerbShards    Verb = "shards"
-	VerbStream    Verb = "stream"
-	VerbExpect    Verb = "expect"
-	VerbSleep     Verb = "sleep"
-	VerbVerify    Verb = "verify"
-	VerbCopy      Verb = "cp"
-	VerbVerifyJob Verb = "verify-job"
+	VerbPut        Verb = "put"
+	VerbEdit       Verb = "edit"
+	VerbRelabel    Verb = "relabel"
+	VerbTouch      Verb = "touch"
+	VerbRemove     Verb = "remove"
+	VerbConsume    Verb = "consume"
+	VerbArchive    Verb = "archive"
+	VerbRelease    Verb = "release"
+	VerbCorrupt    Verb = "corrupt"
+	VerbLatency    Verb = "latency"
+	VerbShards     Verb = "shards"
+	VerbStream     Verb = "stream"
+	VerbLoseMounts Verb = "lose-mounts"
+	VerbExpect     Verb = "expect"
+	VerbSleep      Verb = "sleep"
+	VerbVerify     Verb = "verify"
+	VerbCopy       Verb = "cp"
+	VerbVerifyJob  Verb = "verify-job"
 )
 
 // The verbs that are only actions.
@@ -79,7 +80,7 @@ var argumentsByVerb = map[Verb]string{
 	VerbPause: "", VerbCancel: "", VerbCrash: "", VerbCrashAll: "", VerbCrashRelays: "", VerbIsolate: "d",
 	VerbRestart: "d", VerbLoseState: "", VerbStall: "d", VerbReject: "", VerbOutage: "d", VerbHold: "",
 	VerbStallReads: "d",
-	VerbShards:     "s", VerbStream: "",
+	VerbShards:     "s", VerbStream: "", VerbLoseMounts: "p",
 }
 
 // A Step is one line, or the action of an event. Only the fields of its verb are set.
@@ -203,7 +204,8 @@ func parseStep(words []string) (step Step, err error) {
 }
 
 func parsePath(text string) (Path, error) {
-	if !strings.Contains(text, "/") || !slices.Contains(slices.Concat(Buckets, PartnerBuckets), Path(text).GetBucket()) {
+	if !strings.Contains(text, "/") ||
+		!slices.Contains(slices.Concat(Buckets, PartnerBuckets, []string{DirectoryBucket}), Path(text).GetBucket()) {
 		return "", fmt.Errorf("the path is %q, expected BUCKET/KEY with a bucket of %v", text, Buckets)
 	}
 	return Path(text), nil

@@ -61,6 +61,8 @@ func (t *target) predictOutcomes() outcomeSet {
 		return t.predictExclusion()
 	case !t.isSelected():
 		return outcomeIgnored
+	case source == nil && len(t.job.ListedKeys) > 0:
+		return outcomeFailed
 	case source == nil:
 		return t.predictRemoval()
 	case t.isInCompleteDirectory() == no: // The report has the key only if the destination may have a record of it.
@@ -205,7 +207,7 @@ func (t *target) isDeletable() certainty {
 	case !t.job.Deletes || !t.isSelected() && !t.isExcluded() || t.job.isFromCopy && t.job.Existing != history.PolicyReplace:
 		return no
 	case copied.IsCorrupt:
-		return maybe
+		return min(maybe, t.isMountKnown())
 	}
 	// A copy that has replaced one with a receipt may count as edited until a job has completed.
 	hasOlderReceipt := slices.ContainsFunc(
@@ -213,9 +215,9 @@ func (t *target) isDeletable() certainty {
 		func(r *receipt) bool { return r.Value != copied.Value && !r.isIntent },
 	)
 	if t.isOwnWrite() && !hasOlderReceipt {
-		return yes
+		return t.isMountKnown()
 	}
-	return min(t.isOwnCopy(isWritten), max(maybe, t.findReceipt(copied.Content, isWritten)))
+	return min(t.isMountKnown(), t.isOwnCopy(isWritten), max(maybe, t.findReceipt(copied.Content, isWritten)))
 }
 
 // isOwnWrite reports whether a job between the same roots has written the copy, and a later one must recognize that,

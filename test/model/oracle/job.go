@@ -21,6 +21,9 @@ type Job struct {
 	// hasFailedCleanup means that the job has ended, and has said that it could not fence its writers.
 	hasFailedCleanup bool
 	hasEnded, isDone bool
+	// number counts the jobs from 1. lostMountRoots holds the destinations that have lost their mount records since.
+	number         int
+	lostMountRoots []history.Path
 	// isWriting holds the roots that the job has changed, and has neither completed nor recorded as unfinished since.
 	isWriting map[history.Path]bool
 	// hasMarker holds the roots that the job has completed.
@@ -50,10 +53,13 @@ type target struct {
 // StartJob must precede the job's first request.
 func (m *Model) StartJob(spec *history.Copy, isFromCopy bool, now time.Time) *Job {
 	job := &Job{
-		Copy: spec, model: m, startTime: now, isFromCopy: isFromCopy,
+		Copy: spec, model: m, startTime: now, isFromCopy: isFromCopy, number: len(m.jobs) + 1,
 		hasMarker: map[history.Path]bool{}, targetsByPath: map[history.Path]*target{}, sourceVersions: map[string][]*Object{},
 	}
 	m.jobs, job.isWriting = append(m.jobs, job), map[history.Path]bool{}
+	for _, key := range spec.ListedKeys {
+		m.getState(spec.Source + history.Path(key))
+	}
 	for _, key := range m.listKeys(append([]history.Path{spec.Source}, spec.Destinations...)...) {
 		job.sourceVersions[key] = []*Object{m.getState(spec.Source + history.Path(key)).object}
 	}
@@ -177,6 +183,9 @@ func (t *target) recordPossibleListing() {
 			}
 		case version.Content == copied.Content:
 			added := t.addPossibleReceipt(version.Value)
+			if !t.wasSettled || t.isContended() {
+				t.copy.hasLostMount = min(maybe, t.copy.hasLostMount)
+			}
 			if t.isCopyContended && t.job.Existing == history.PolicyReplace {
 				added.isWritten = max(maybe, added.isWritten) // The job was free to overwrite it.
 			}
@@ -195,7 +204,8 @@ func (t *target) isExcluded() bool {
 func (t *target) mayBeRemoved() bool { return t.isExcluded() || t.wasAbsentAtSource() }
 
 func (t *target) isSelected() bool {
-	return t.job.ownsKey(t.key) && matchRules(t.job.Rules, t.key) && matchRules(t.job.Filters[t.root], t.key)
+	isListed := len(t.job.ListedKeys) == 0 || slices.Contains(t.job.ListedKeys, t.key)
+	return isListed && t.job.ownsKey(t.key) && matchRules(t.job.Rules, t.key) && matchRules(t.job.Filters[t.root], t.key)
 }
 
 // matchRules applies the first rule that matches. Any other key is selected, unless the last rule is an include.

@@ -46,6 +46,8 @@ type keyState struct {
 	// lastRoot is that of the last job whose destination has the key. hasSeveralRoots means that others have differed.
 	lastRoot        history.Path
 	hasSeveralRoots bool
+	// hasLostMount means that the destination lacks the mount records of the job that wrote the key's receipt.
+	hasLostMount certainty
 	// hasJobDeletion means that a job has deleted the key at some time.
 	hasJobDeletion bool
 	// delivery is set while the key's last object is one that --deliver-once has published, with or without a receipt.

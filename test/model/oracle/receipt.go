@@ -42,6 +42,8 @@ type receipt struct {
 	isSourceGone bool
 	// The generations are those that a job has verified, or zero.
 	sourceGeneration, copyGeneration int64
+	// The receipt is that of a job with a number from minJobNumber to maxJobNumber.
+	minJobNumber, maxJobNumber int
 }
 
 // doubtReceipts lets each receipt for which isDoubted returns true be absent.
@@ -60,9 +62,11 @@ func (t *target) addPossibleReceipt(value Value) *receipt {
 	}
 	t.copy.doubtReceipts(func(r *receipt) bool { return !isSame(r) })
 	if index := slices.IndexFunc(t.copy.receipts, isSame); index >= 0 {
+		t.copy.receipts[index].maxJobNumber = t.job.number
 		return t.copy.receipts[index]
 	}
 	added := &receipt{source: t.sourcePath, root: t.root, Value: value, exists: maybe}
+	added.minJobNumber, added.maxJobNumber = t.job.number, t.job.number
 	added.isWritten = min(maybe, t.findReceipt(value.Content, isWritten))
 	t.copy.receipts = append(t.copy.receipts, added)
 	return added
@@ -71,7 +75,8 @@ func (t *target) addPossibleReceipt(value Value) *receipt {
 // addPossibleIntent supersedes nothing, because an intent also describes the copy that it is to replace.
 func (t *target) addPossibleIntent(value Value) {
 	t.copy.receipts = append(t.copy.receipts,
-		&receipt{source: t.sourcePath, root: t.root, Value: value, exists: maybe, isWritten: maybe, isIntent: true})
+		&receipt{source: t.sourcePath, root: t.root, Value: value, exists: maybe, isWritten: maybe, isIntent: true,
+			maxJobNumber: t.job.number})
 }
 
 // confirmReceipt records that the job has verified the copy, which equals the source.
@@ -79,7 +84,7 @@ func (t *target) confirmReceipt() {
 	value := t.source.object.Value
 	confirmed := t.addPossibleReceipt(value)
 	if t.isWritten {
-		confirmed.isWritten = yes
+		confirmed.isWritten, confirmed.minJobNumber, t.copy.hasLostMount = yes, t.job.number, no
 	} else if confirmed.exists != yes {
 		confirmed.isWritten = min(maybe, confirmed.isWritten)
 	}

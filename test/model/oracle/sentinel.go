@@ -38,7 +38,8 @@ func (t *target) hasUnsettledDirectory() bool {
 		isRecent := other.isRecent(t.job.startTime) != no
 		// A listing cannot tell a modified copy, which --delete keeps, from one that it deletes.
 		isDeletionCandidate := t.job.Deletes && other.expected&(outcomeDeleted|outcomeKept) != 0
-		isInert := other.source.object == nil && !isDeletionCandidate || other.wasSettled && !isRecent
+		isInert := other.source.object == nil && !isDeletionCandidate && other.expected != outcomeFailed ||
+			other.wasSettled && !isRecent
 		return other.isContended() || !isInert
 	})
 }

@@ -41,6 +41,28 @@ func (m *Model) hasUnfinishedNestedRoot(root history.Path) bool {
 	})
 }
 
+// isNewest reports whether r is newer than the key's receipts in other roots.
+func (s *keyState) isNewest(r *receipt) certainty {
+	newest := yes
+	for _, other := range s.receipts {
+		switch {
+		case other.root == r.root || other.maxJobNumber < r.minJobNumber:
+		case other.copyGeneration != 0 && other.minJobNumber > r.maxJobNumber:
+			return no
+		default:
+			newest = maybe
+		}
+	}
+	return newest
+}
+
+// isReplacedFromAbove reports whether r is the newest receipt, is that of a root above root, and describes the object.
+func (s *keyState) isReplacedFromAbove(r *receipt, root history.Path) bool {
+	_, isAbove := root.CutPrefix(r.root)
+	return isAbove && r.root != root && s.object != nil && !s.object.IsCorrupt && !s.object.IsArchived &&
+		r.copyGeneration == s.object.Generation && s.isNewest(r) == yes
+}
+
 // predictStatuses also reports whether verify must name the key.
 func (m *Model) predictStatuses(root history.Path, key string) (statuses []string, isRequired bool) {
 	state := m.getState(root + history.Path(key))
@@ -50,13 +72,16 @@ func (m *Model) predictStatuses(root history.Path, key string) (statuses []strin
 		isSuperseded := certainIndex >= 0 && index != certainIndex && !r.isIntent &&
 			state.receipts[certainIndex].root == r.root
 		if _, isAbove := root.CutPrefix(r.root); isAbove && !isInTree && !isSuperseded &&
-			state.object != nil && state.object.Content == r.Content {
+			state.object != nil && state.object.Content == r.Content && state.isNewest(r) != no {
 			statuses = append(statuses, "verified", "removed_at_source") // A job above root has replaced the object.
 		}
 		if !isInTree || isSuperseded {
 			continue
 		}
 		possible := m.predictReceiptStatuses(r, state.object)
+		if certainIndex >= 0 && state.isReplacedFromAbove(state.receipts[certainIndex], root) {
+			possible = slices.DeleteFunc(possible, func(status string) bool { return status == "altered" })
+		}
 		// verify does not search a directory to which no job has delivered.
 		isSearched := r.root == root || slices.ContainsFunc(m.jobs, func(job *Job) bool { return job.hasMarker[root] })
 		isRequired = isRequired || isSearched && index == certainIndex && (state.object != nil || !r.isSourceGone)

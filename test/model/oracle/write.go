@@ -123,7 +123,7 @@ func (t *target) recordWrite(write Write) {
 	if write.Object == nil {
 		t.isDeleted, t.copy.hasJobDeletion, t.copy.deletingRoot = true, true, t.root
 	} else {
-		t.isWritten = true
+		t.isWritten, t.copy.hasLostMount = true, maybe // The job records its mounts before its first receipt.
 		write.Object.writtenFrom, write.Object.writtenRoot, write.Object.isLate = t.sourcePath, t.root, write.IsLate
 		added := t.addPossibleReceipt(write.Object.Value)
 		added.isWritten = max(maybe, added.isWritten)
