@@ -62,6 +62,7 @@ func (o fleetOwner) RecordForfeit(wasUnverified bool) {
 
 func (o fleetOwner) ForgetGateway(g *fleet.Gateway) {
 	status.AddCharges(o.record.Job.Bill, g)
+	endHandover(o.cluster.jobTable, g, false)
 	delete(o.cluster.gatewaysByID, g.ID)
 	o.cluster.output.deleteKey(storage.FormatGatewayKey(o.id, g.ID))
 	o.controller.isStale = true

@@ -94,14 +94,15 @@ func withdrawUnusableOffers(j *job, orders fleet.Orders) (hasWithdrawn bool) {
 	return hasWithdrawn
 }
 
-// completeHandover ends the account of the gateway whose VM g was to take over, or else lets that VM be stopped.
-func completeHandover(table *jobTable, g *fleet.Gateway, startErr error) {
+// endHandover closes the account of the gateway whose VM g has taken over, or else lets that VM be stopped.
+func endHandover(table *jobTable, g *fleet.Gateway, hasTakenOver bool) {
 	previous, exists := table.lookupGateway(g.GetPreviousGatewayID())
 	if !exists {
 		return
 	}
 	previous.WithdrawOffer()
-	if startErr == nil {
+	if hasTakenOver {
 		previous.job.fleet.Provider.ConfirmStop(previous.Gateway)
 	}
+	updateDemand(previous.job)
 }

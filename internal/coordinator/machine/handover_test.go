@@ -3,6 +3,7 @@ package machine_test
 import (
 	"fmt"
 	"maps"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/funding"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/storage"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
 	"github.com/hopcopy/hopcopy/test/simulation"
 )
@@ -168,4 +170,23 @@ func (s *scenario) hasActiveJob() bool {
 		}
 	}
 	return false
+}
+
+func TestVMStopsIfTheJobThatAcceptedItIsCanceledBeforeItsLaunch(t *testing.T) {
+	s := newHandoverScenario(t, 1)
+	ids := s.submitSmallJobs(3)
+	s.RunUntil(func() bool { return s.Jobs[ids[0]].Destinations[0].ObjectsVerified > 0 })
+	countGateways := func() (count int) {
+		for key := range s.Records {
+			if strings.HasPrefix(key, storage.FormatGatewayKey(ids[1], "")) {
+				count++
+			}
+		}
+		return count
+	}
+	s.RunUntil(func() bool { return countGateways() > 0 })
+	require.Zero(t, s.Provider.HandoverCount)
+	require.NoError(t, s.Machine.CancelJob(ids[1]))
+	require.Equal(t, done, s.WaitForJob(ids[2]).State)
+	require.Zero(t, s.Provider.OverLimitCount, s.FormatEvents())
 }

@@ -67,7 +67,7 @@ func (p *providerView) describeShortage(region string) string {
 // HandleStartResult applies the result of Provisioner.StartGateway.
 func (p *providerView) HandleStartResult(gatewayID string, err error) {
 	if g, exists := p.table.lookupGateway(gatewayID); exists {
-		completeHandover(p.table, g.Gateway, err)
+		endHandover(p.table, g.Gateway, err == nil)
 		g.job.fleet.Provider.ApplyStartResult(g.Gateway, err, p.vmCounts != nil)
 	}
 }

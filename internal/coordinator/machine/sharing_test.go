@@ -2,6 +2,7 @@ package machine_test
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/plan/profile"
 )
 
 // submitOtherJob submits a second job of size under a loose cap, after editSpec has changed it.
@@ -79,4 +81,47 @@ func TestQueuedJobsCauseABoundedRateOfWrites(t *testing.T) {
 	// Each job is refreshed once, which writes its record and its progress. The running job's writes vary a little.
 	require.InDelta(t, writeCount+2*queuedCount, countWrites(), queuedCount/4)
 	require.Len(t, s.Provider.UsedIDs, len(s.Provider.Running))
+}
+
+func TestRandomJobsOfAllPrioritiesEndWithinTheQuotas(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := newSimulator(t, seed, buildProfile(func(region *profile.Region) {
+				region.MaxVMs, region.Provider, region.ProviderMaxVMs = 1+int(seed%3), "cloud", int(seed%2)*5
+			}))
+			s.PassesVMs = true
+			s.ElectLeader()
+			var ids []string
+			for range 10 {
+				if s.RunFor(s.DrawDuration(4 * time.Second)); len(ids) > 0 && s.Random.IntN(4) == 0 {
+					_ = s.Machine.CancelJob(ids[s.Random.IntN(len(ids))]) // It may have ended.
+				}
+				ids = append(ids, submitRandomJob(s))
+			}
+			for _, id := range ids {
+				job := s.WaitForJob(id)
+				require.True(t, job.State == done || job.State == canceled || job.State == refused && job.Spec.HasFloor(),
+					"%s is %s\n%s", id, job.State, s.FormatEvents())
+				require.NotContains(t, job.Reason, "staged data")
+			}
+			require.Zero(t, s.Provider.OverLimitCount, s.FormatEvents())
+		})
+	}
+}
+
+func submitRandomJob(s *simulator) string {
+	regions := []string{"source", "east", "west", "cheap"}
+	s.Random.Shuffle(len(regions), func(a, b int) { regions[a], regions[b] = regions[b], regions[a] })
+	data, spec := s.AddDataset(regions[0], regions[1:2+s.Random.IntN(2)]...)
+	size := units.Bytes(1+s.Random.IntN(6)) * units.GB
+	for range 20 {
+		data.AddObject(size/20, 1, 1)
+	}
+	spec.MaxCostNanodollars = new(int64(computeCap(size, []float64{2.2, 10}[s.Random.IntN(2)])))
+	spec.HighPriority = s.Random.IntN(4) == 0
+	if s.Random.IntN(4) == 0 {
+		spec.MinGbps = 0.2
+	}
+	return s.submitJob(spec)
 }
