@@ -77,6 +77,7 @@ A job for one new run, as the median and the slowest of 15. No VM has a boot tim
 |---|---|---|---|---|
 | `bench/retention -batch 10 -seed 1`: real processes on tmpfs, 8 exclusive cores of an AMD EPYC guest, 105,000 objects from 500 jobs | 1.82 s, 2.08 s | 1.97 s, 2.01 s | 1.08, 0.96 | 22 |
 | The same with `--include /RUN/` | 1.78 s, 1.96 s | 1.99 s, 2.02 s | 1.11, 1.03 | |
+| Links of 10 ms on 4 exclusive cores, after one job for the root | 0.80 s, 1.44 s | 0.87 s, 0.96 s | 1.08, 0.67 | |
 | `test/linerate -run Retained -retained-runs 4500 -single-runs 500 -run-objects 40`: buckets at 30 ms in virtual time, 200,000 objects | 4.72 s, 5.37 s | 4.93 s, 5.81 s | 1.04, 1.08 | 33 |
 
 I expected the glob to scale much worse. It already skipped the other keys, so the field gains concurrency, not time.
