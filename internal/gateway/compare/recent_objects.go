@@ -33,7 +33,7 @@ func (c *Config) isLaterSentinel(object *store.Object) bool {
 
 // DeferLaterSentinels sets DeferSentinelsFrom. A listing is no snapshot, so it may have a sentinel that was written
 // after its start, and lack objects that were written before that sentinel. Buckets and some file systems report whole
-// seconds, so the call waits for the next one, unless one has begun since passStart. It follows ApplySelection.
+// seconds, so the call waits for the next one. It follows ApplySelection.
 func (c *Config) DeferLaterSentinels(ctx context.Context, passStart time.Time) error {
 	if !c.hasSentinelGlobs() {
 		return nil
@@ -41,10 +41,6 @@ func (c *Config) DeferLaterSentinels(ctx context.Context, passStart time.Time) e
 	start := time.Now()
 	if (len(c.Checkpoint.GetLastKey()) > 0 || !c.Cursor.HasAllKeys()) && passStart.Before(start) {
 		start = passStart
-	}
-	if second := start.Add(-local.MaxChangeTimeLag).Truncate(time.Second); second.After(passStart) {
-		c.DeferSentinelsFrom = second
-		return nil
 	}
 	c.DeferSentinelsFrom = start.Truncate(time.Second).Add(time.Second)
 	return concurrent.Sleep(ctx, time.Until(c.DeferSentinelsFrom)+local.MaxChangeTimeLag)

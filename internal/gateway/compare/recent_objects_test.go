@@ -75,19 +75,3 @@ func TestSentinelThatADirectoryGetsDuringItsListingIsDeferred(t *testing.T) {
 	require.True(t, f.config.isTooRecent(&store.Object{Key: "late.done"}))
 	require.False(t, f.config.isTooRecent(&store.Object{Key: "early.done"}))
 }
-
-func TestListingDoesNotWaitIfASecondHasBegunSinceItsPass(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		passStart := time.Now().Add(time.Second / 2)
-		time.Sleep(3 * time.Second / 2)
-		f := newFixture(t)
-		require.NoError(t, f.config.ApplySelection(&hopcopyv1.JobSpec{
-			Source: &hopcopyv1.Location{Url: "s3://data/runs"}, Selection: &hopcopyv1.Selection{PublishLast: []string{"done"}},
-		}))
-		start := time.Now()
-		require.NoError(t, f.config.DeferLaterSentinels(t.Context(), passStart))
-		require.Equal(t, start, time.Now())
-		require.False(t, f.config.isTooRecent(&store.Object{Key: "done", ModTime: passStart}))
-		require.True(t, f.config.isTooRecent(&store.Object{Key: "done", ModTime: start.Truncate(time.Second)}))
-	})
-}
