@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strconv"
@@ -16,12 +17,12 @@ import (
 
 // deliveryFlags holds the flags of cp that adapt a job to its recipients.
 type deliveryFlags struct {
-	deliversOnce, deletesRemoved bool
-	deletesExcluded              bool
-	minAge                       time.Duration
-	copiesLinks, confirmsMounts  bool
-	existing, archived           string
-	filters                      []string
+	deliversOnce, deletesRemoved    bool
+	deletesExcluded                 bool
+	minAge                          time.Duration
+	copiesLinks, confirmsMounts     bool
+	existing, archived, restoreTier string
+	filters                         []string
 }
 
 func addDeliveryFlags(command *cobra.Command) *deliveryFlags {
@@ -46,7 +47,9 @@ func addDeliveryFlags(command *cobra.Command) *deliveryFlags {
 		"update",
 		"`update|replace|skip|fail` a key that a destination holds with other content; update replaces only this source's unmodified deliveries",
 	)
-	flags.StringVar(&f.archived, "archived", "fail", "`fail|skip` a source object that is archived")
+	flags.StringVar(&f.archived, "archived", "fail",
+		"`fail|skip|restore` a source object that is archived; restore writes to the source, and waits for hours")
+	flags.StringVar(&f.restoreTier, "restore-tier", "", "`bulk|standard` speed of --archived restore (default bulk)")
 	return f
 }
 
@@ -58,9 +61,8 @@ func (f *deliveryFlags) applyFlags(ctx context.Context, spec *hopcopyv1.JobSpec)
 	spec.Selection.ConfirmMounts = f.confirmsMounts
 	spec.Selection.MinAgeSeconds = f.minAge.Seconds()
 	spec.Selection.CopyLinks = spec.Selection.CopyLinks || f.copiesLinks
-	spec.Selection.SkipArchived = f.archived == "skip"
-	if f.archived != "skip" && f.archived != "fail" {
-		return fmt.Errorf("--archived is %q, expected fail or skip", f.archived)
+	if err := f.applyArchivedFlags(spec.Selection); err != nil {
+		return err
 	}
 	policy, isValid := hopcopyv1.ExistingPolicy_value["EXISTING_POLICY_"+strings.ToUpper(f.existing)]
 	spec.Selection.Existing = hopcopyv1.ExistingPolicy(policy)
@@ -71,6 +73,24 @@ func (f *deliveryFlags) applyFlags(ctx context.Context, spec *hopcopyv1.JobSpec)
 		if err := applyDestinationFilter(ctx, spec.Destinations, filter); err != nil {
 			return fmt.Errorf("--destination-filter %s: %w", filter, err)
 		}
+	}
+	return nil
+}
+
+func (f *deliveryFlags) applyArchivedFlags(selected *hopcopyv1.Selection) error {
+	selected.SkipArchived = f.archived == "skip"
+	switch {
+	case f.archived != "fail" && f.archived != "skip" && f.archived != "restore":
+		return fmt.Errorf("--archived is %q, expected fail, skip or restore", f.archived)
+	case f.archived != "restore" && f.restoreTier != "":
+		return errors.New("--restore-tier needs --archived restore")
+	case f.archived != "restore":
+	case f.restoreTier == "" || f.restoreTier == "bulk":
+		selected.RestoreTier = hopcopyv1.RestoreTier_RESTORE_TIER_BULK
+	case f.restoreTier == "standard":
+		selected.RestoreTier = hopcopyv1.RestoreTier_RESTORE_TIER_STANDARD
+	default:
+		return fmt.Errorf("--restore-tier is %q, expected bulk or standard", f.restoreTier)
 	}
 	return nil
 }

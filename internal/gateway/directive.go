@@ -191,6 +191,10 @@ func (g *gateway) prepareTask(task *wire.Task) (func() (*wire.TaskResult, error)
 			}
 			return result, cmp.Or(g.checker.checkSeparation(assigned.assignment, assigned.assignment.GetSpec().GetSource()), err)
 		}, nil
+	case task.GetDeleteRestoredCopies() != nil && assigned.source != nil:
+		return func() (*wire.TaskResult, error) {
+			return &wire.TaskResult{}, assigned.source.DeleteRestoredCopies(dispatchCtx)
+		}, nil
 	case task.GetFinish() != nil && finisher != nil:
 		return func() (*wire.TaskResult, error) {
 			spec := assigned.assignment.GetSpec()

@@ -202,6 +202,9 @@ func (o *storeOpener) buildStoreOptions(location *hopcopyv1.Location) store.Opti
 		}
 	}
 	options.Admit = func(ctx context.Context, usage store.Usage) error { return o.admitStoreUsage(ctx, usage) }
+	if location == spec.GetSource() && spec.GetSelection().RestoresArchives() {
+		options.RestoringJobID, options.HoldFee = o.config.Launch.GetJobId(), o.meter.HoldForRequest
+	}
 	if location.GetRemote() != "" || o.session.SharesCredentials() {
 		index := slices.Index(append(spec.ListLocations(), location), location) // The work store is last.
 		options.LoadCredential = func(ctx context.Context) (store.Credential, error) {

@@ -1,6 +1,11 @@
 package store
 
-import "context"
+import (
+	"context"
+	"time"
+
+	"github.com/hopcopy/hopcopy/internal/base/units"
+)
 
 // Archive groups the providers' offline tiers by the price and the duration of a restore. Manifests store its values.
 type Archive uint8
@@ -27,6 +32,71 @@ const (
 
 // ArchiveInspector is implemented by a Store whose listings have objects with ArchiveUnknown.
 type ArchiveInspector interface {
-	// InspectArchive sets the Class and the Archive of object.
+	// InspectArchive sets Class, Archive and IsRestoring.
 	InspectArchive(ctx context.Context, object *Object) error
+}
+
+// MaxRestoreRate is in requests per second. Amazon S3 allows an account 1,000.
+const MaxRestoreRate = 900
+
+// RestoredCopyPrefix starts the names of the metadata files that are a source's restored copies. It follows all other
+// names in byte order.
+const RestoredCopyPrefix = "~restored-"
+
+// RestoreTerms apply to all restores of a job.
+type RestoreTerms struct {
+	IsBulk bool
+	// Days is the lifetime of a restored copy.
+	Days int
+	// HoldTime is the least remaining lifetime of a copy that is not extended.
+	HoldTime time.Duration
+}
+
+// Restorer is implemented by a Store whose objects may have an Archive.
+type Restorer interface {
+	// RestoreObject starts the restore of an object with ClassOffline, or extends the copy of another one.
+	// The provider bills no second retrieval for a repeated call.
+	RestoreObject(ctx context.Context, object Object, terms RestoreTerms) error
+	// DeleteRestoredCopies deletes the copies of Options.RestoringJobID that do not expire.
+	DeleteRestoredCopies(ctx context.Context) error
+}
+
+// A RestorePrice has list prices, and the longest duration that the provider states.
+type RestorePrice struct {
+	PerGB      units.USDPerGB
+	PerRequest units.Money
+	Duration   time.Duration
+	// PerGBMonth is for the storage of the restored copy.
+	PerGBMonth units.USDPerGB
+}
+
+var restorePrices = [MaxArchive + 1]struct{ standard, bulk RestorePrice }{
+	ArchiveFlexible: {RestorePrice{0.01, 50_000, 5 * time.Hour, 0.023}, RestorePrice{0, 0, 12 * time.Hour, 0.023}},
+	ArchiveDeep: {
+		RestorePrice{0.02, 100_000, 12 * time.Hour, 0.023}, RestorePrice{0.0025, 25_000, 48 * time.Hour, 0.023},
+	},
+	ArchiveTiered:     {RestorePrice{Duration: 5 * time.Hour}, RestorePrice{Duration: 12 * time.Hour}},
+	ArchiveTieredDeep: {RestorePrice{Duration: 12 * time.Hour}, RestorePrice{Duration: 48 * time.Hour}},
+	ArchiveAzure: {
+		RestorePrice{0.02, 500_000, 15 * time.Hour, 0.021}, RestorePrice{0.02, 500_000, 15 * time.Hour, 0.021},
+	},
+}
+
+// GetRestorePrice returns the zero value for ArchiveNone and ArchiveUnknown.
+func (a Archive) GetRestorePrice(isBulk bool) RestorePrice {
+	if isBulk {
+		return restorePrices[a].bulk
+	}
+	return restorePrices[a].standard
+}
+
+// ComputeFee returns the cost of keeping copies of objectCount objects of size in total for days, and of their retrieval
+// if isRetrieved. It includes one more day, because Amazon S3 rounds an expiry up to midnight.
+func (p RestorePrice) ComputeFee(objectCount int64, size units.Bytes, days int, isRetrieved bool) units.Money {
+	const daysPerMonth = 30
+	price := p.PerGBMonth * units.USDPerGB(days+1) / daysPerMonth
+	if isRetrieved {
+		price += p.PerGB
+	}
+	return price.ComputeCost(size) + units.Money(objectCount)*p.PerRequest
 }

@@ -26,6 +26,8 @@ type Features struct {
 	StreamsParts bool
 	// StoresMD5 means that an object keeps Upload.MD5.
 	StoresMD5 bool
+	// RestoresByCopying means that a restored copy lasts until Restorer.DeleteRestoredCopies.
+	RestoresByCopying bool
 	// ReadConcurrency is the useful number of concurrent reads, or zero if each occupies a thread.
 	ReadConcurrency int
 }

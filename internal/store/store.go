@@ -41,6 +41,8 @@ type Object struct {
 	Class StorageClass
 	// Archive is the tier of a source object with ClassOffline, or with a restored copy.
 	Archive Archive
+	// IsRestoring means that the provider is restoring an object with ClassOffline. Manifests do not store it.
+	IsRestoring bool
 	// Mode holds permission bits. It is zero in a store that has none.
 	Mode    fs.FileMode
 	ModTime time.Time
@@ -249,6 +251,11 @@ type Options struct {
 	// PayForListing, if set, reserves maxSize before a bucket requests a page, and may block. The bucket then calls
 	// settle once, with the estimated size of what it has received.
 	PayForListing func(ctx context.Context, maxSize units.Bytes) (settle func(size units.Bytes), _ error)
+	// RestoringJobID is empty unless the store is the source of a job that restores archived objects.
+	RestoringJobID string
+	// HoldFee, if set, reserves the fee of a restore, and may block. The bucket then calls settle once, with what the
+	// provider may have billed.
+	HoldFee func(ctx context.Context, maxFee units.Money) (settle func(fee units.Money), _ error)
 	// RequiresParent makes a directory whose parent is missing, as on a host without the mount, ErrUnavailable.
 	RequiresParent bool
 	// Mount, unless it is zero, is the only mount on which the root of a directory may be used.

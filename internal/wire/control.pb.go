@@ -1398,6 +1398,7 @@ type Task struct {
 	//	*Task_Finish
 	//	*Task_Probe
 	//	*Task_Verify
+	//	*Task_DeleteRestoredCopies
 	//	*Task_StoreProbe
 	Kind          isTask_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -1500,6 +1501,15 @@ func (x *Task) GetVerify() *VerifyTask {
 	return nil
 }
 
+func (x *Task) GetDeleteRestoredCopies() *DeleteRestoredCopiesTask {
+	if x != nil {
+		if x, ok := x.Kind.(*Task_DeleteRestoredCopies); ok {
+			return x.DeleteRestoredCopies
+		}
+	}
+	return nil
+}
+
 func (x *Task) GetStoreProbe() *StoreProbeTask {
 	if x != nil {
 		if x, ok := x.Kind.(*Task_StoreProbe); ok {
@@ -1533,6 +1543,10 @@ type Task_Verify struct {
 	Verify *VerifyTask `protobuf:"bytes,21,opt,name=verify,proto3,oneof"`
 }
 
+type Task_DeleteRestoredCopies struct {
+	DeleteRestoredCopies *DeleteRestoredCopiesTask `protobuf:"bytes,710,opt,name=delete_restored_copies,json=deleteRestoredCopies,proto3,oneof"`
+}
+
 type Task_StoreProbe struct {
 	StoreProbe *StoreProbeTask `protobuf:"bytes,740,opt,name=store_probe,json=storeProbe,proto3,oneof"`
 }
@@ -1546,6 +1560,8 @@ func (*Task_Finish) isTask_Kind() {}
 func (*Task_Probe) isTask_Kind() {}
 
 func (*Task_Verify) isTask_Kind() {}
+
+func (*Task_DeleteRestoredCopies) isTask_Kind() {}
 
 func (*Task_StoreProbe) isTask_Kind() {}
 
@@ -1595,6 +1611,43 @@ func (x *StoreProbeTask) GetLocationIndex() uint32 {
 	return 0
 }
 
+// DeleteRestoredCopiesTask runs at a source whose restored copies do not expire.
+type DeleteRestoredCopiesTask struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteRestoredCopiesTask) Reset() {
+	*x = DeleteRestoredCopiesTask{}
+	mi := &file_wire_control_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteRestoredCopiesTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteRestoredCopiesTask) ProtoMessage() {}
+
+func (x *DeleteRestoredCopiesTask) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_control_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteRestoredCopiesTask.ProtoReflect.Descriptor instead.
+func (*DeleteRestoredCopiesTask) Descriptor() ([]byte, []int) {
+	return file_wire_control_proto_rawDescGZIP(), []int{13}
+}
+
 // A Pass is one listing of the source. A job starts another when manifests, receipts or staged parts are lost.
 type Pass struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1609,7 +1662,7 @@ type Pass struct {
 
 func (x *Pass) Reset() {
 	*x = Pass{}
-	mi := &file_wire_control_proto_msgTypes[13]
+	mi := &file_wire_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1674,7 @@ func (x *Pass) String() string {
 func (*Pass) ProtoMessage() {}
 
 func (x *Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[13]
+	mi := &file_wire_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1687,7 @@ func (x *Pass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pass.ProtoReflect.Descriptor instead.
 func (*Pass) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{13}
+	return file_wire_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Pass) GetNumber() uint32 {
@@ -1673,7 +1726,7 @@ type FencingToken struct {
 
 func (x *FencingToken) Reset() {
 	*x = FencingToken{}
-	mi := &file_wire_control_proto_msgTypes[14]
+	mi := &file_wire_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1738,7 @@ func (x *FencingToken) String() string {
 func (*FencingToken) ProtoMessage() {}
 
 func (x *FencingToken) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[14]
+	mi := &file_wire_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1751,7 @@ func (x *FencingToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FencingToken.ProtoReflect.Descriptor instead.
 func (*FencingToken) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{14}
+	return file_wire_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FencingToken) GetJobId() string {
@@ -1757,13 +1810,16 @@ type ListTask struct {
 	HashLimit *Volume `protobuf:"bytes,91,opt,name=hash_limit,json=hashLimit,proto3" json:"hash_limit,omitempty"`
 	// The listing compares every copy itself, whatever hash_limit is, because some are known to differ.
 	ComparesAllCopies bool `protobuf:"varint,92,opt,name=compares_all_copies,json=comparesAllCopies,proto3" json:"compares_all_copies,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// With Selection.restore_tier, a listing with a plan requests restores and defers their objects. One without a plan
+	// describes these objects as sent, for a quote.
+	RestorePlan   *v1.RestorePlan `protobuf:"bytes,710,opt,name=restore_plan,json=restorePlan,proto3" json:"restore_plan,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListTask) Reset() {
 	*x = ListTask{}
-	mi := &file_wire_control_proto_msgTypes[15]
+	mi := &file_wire_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +1831,7 @@ func (x *ListTask) String() string {
 func (*ListTask) ProtoMessage() {}
 
 func (x *ListTask) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[15]
+	mi := &file_wire_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1788,7 +1844,7 @@ func (x *ListTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTask.ProtoReflect.Descriptor instead.
 func (*ListTask) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{15}
+	return file_wire_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListTask) GetCheckpoint() *ListCheckpoint {
@@ -1882,6 +1938,13 @@ func (x *ListTask) GetComparesAllCopies() bool {
 	return false
 }
 
+func (x *ListTask) GetRestorePlan() *v1.RestorePlan {
+	if x != nil {
+		return x.RestorePlan
+	}
+	return nil
+}
+
 type SplitTerms struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A task lists this many keys before it splits its shard, and gives each part at least as many.
@@ -1896,7 +1959,7 @@ type SplitTerms struct {
 
 func (x *SplitTerms) Reset() {
 	*x = SplitTerms{}
-	mi := &file_wire_control_proto_msgTypes[16]
+	mi := &file_wire_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +1971,7 @@ func (x *SplitTerms) String() string {
 func (*SplitTerms) ProtoMessage() {}
 
 func (x *SplitTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[16]
+	mi := &file_wire_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +1984,7 @@ func (x *SplitTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitTerms.ProtoReflect.Descriptor instead.
 func (*SplitTerms) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{16}
+	return file_wire_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SplitTerms) GetMinKeyCount() int64 {
@@ -1959,7 +2022,7 @@ type ShardSummary struct {
 
 func (x *ShardSummary) Reset() {
 	*x = ShardSummary{}
-	mi := &file_wire_control_proto_msgTypes[17]
+	mi := &file_wire_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2034,7 @@ func (x *ShardSummary) String() string {
 func (*ShardSummary) ProtoMessage() {}
 
 func (x *ShardSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[17]
+	mi := &file_wire_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2047,7 @@ func (x *ShardSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSummary.ProtoReflect.Descriptor instead.
 func (*ShardSummary) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{17}
+	return file_wire_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShardSummary) GetKeys() *KeyRange {
@@ -2020,7 +2083,7 @@ type ShardSplit struct {
 
 func (x *ShardSplit) Reset() {
 	*x = ShardSplit{}
-	mi := &file_wire_control_proto_msgTypes[18]
+	mi := &file_wire_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2095,7 @@ func (x *ShardSplit) String() string {
 func (*ShardSplit) ProtoMessage() {}
 
 func (x *ShardSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[18]
+	mi := &file_wire_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2108,7 @@ func (x *ShardSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSplit.ProtoReflect.Descriptor instead.
 func (*ShardSplit) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{18}
+	return file_wire_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardSplit) GetPoints() []*SplitPoint {
@@ -2074,7 +2137,7 @@ type SplitPoint struct {
 
 func (x *SplitPoint) Reset() {
 	*x = SplitPoint{}
-	mi := &file_wire_control_proto_msgTypes[19]
+	mi := &file_wire_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2086,7 +2149,7 @@ func (x *SplitPoint) String() string {
 func (*SplitPoint) ProtoMessage() {}
 
 func (x *SplitPoint) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[19]
+	mi := &file_wire_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2099,7 +2162,7 @@ func (x *SplitPoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitPoint.ProtoReflect.Descriptor instead.
 func (*SplitPoint) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{19}
+	return file_wire_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SplitPoint) GetKey() []byte {
@@ -2142,7 +2205,7 @@ type ListBatch struct {
 
 func (x *ListBatch) Reset() {
 	*x = ListBatch{}
-	mi := &file_wire_control_proto_msgTypes[20]
+	mi := &file_wire_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2217,7 @@ func (x *ListBatch) String() string {
 func (*ListBatch) ProtoMessage() {}
 
 func (x *ListBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[20]
+	mi := &file_wire_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2230,7 @@ func (x *ListBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatch.ProtoReflect.Descriptor instead.
 func (*ListBatch) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{20}
+	return file_wire_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListBatch) GetTaskId() uint64 {
@@ -2260,14 +2323,16 @@ type Segment struct {
 	// Leased after the segments that reuse only content which the destinations had before the job.
 	DeletesObjects bool `protobuf:"varint,91,opt,name=deletes_objects,json=deletesObjects,proto3" json:"deletes_objects,omitempty"`
 	// The destinations that do not omit one of the failed objects. Zero means all of them.
-	FailedMask    uint32 `protobuf:"varint,134,opt,name=failed_mask,json=failedMask,proto3" json:"failed_mask,omitempty"`
+	FailedMask uint32 `protobuf:"varint,134,opt,name=failed_mask,json=failedMask,proto3" json:"failed_mask,omitempty"`
+	// As in Job.
+	Archives      []*v1.ArchiveVolume `protobuf:"bytes,710,rep,name=archives,proto3" json:"archives,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_wire_control_proto_msgTypes[21]
+	mi := &file_wire_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2279,7 +2344,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[21]
+	mi := &file_wire_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2292,7 +2357,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{21}
+	return file_wire_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Segment) GetIndex() uint64 {
@@ -2428,6 +2493,13 @@ func (x *Segment) GetFailedMask() uint32 {
 	return 0
 }
 
+func (x *Segment) GetArchives() []*v1.ArchiveVolume {
+	if x != nil {
+		return x.Archives
+	}
+	return nil
+}
+
 // LostRange is a part-aligned range of a completion segment's object in which staged parts were lost.
 type LostRange struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -2442,7 +2514,7 @@ type LostRange struct {
 
 func (x *LostRange) Reset() {
 	*x = LostRange{}
-	mi := &file_wire_control_proto_msgTypes[22]
+	mi := &file_wire_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2454,7 +2526,7 @@ func (x *LostRange) String() string {
 func (*LostRange) ProtoMessage() {}
 
 func (x *LostRange) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[22]
+	mi := &file_wire_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2467,7 +2539,7 @@ func (x *LostRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostRange.ProtoReflect.Descriptor instead.
 func (*LostRange) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{22}
+	return file_wire_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LostRange) GetCompletionIndex() uint64 {
@@ -2526,7 +2598,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_wire_control_proto_msgTypes[23]
+	mi := &file_wire_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2610,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[23]
+	mi := &file_wire_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +2623,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{23}
+	return file_wire_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Demand) GetDestinationMask() uint32 {
@@ -2666,7 +2738,7 @@ type SegmentTask struct {
 
 func (x *SegmentTask) Reset() {
 	*x = SegmentTask{}
-	mi := &file_wire_control_proto_msgTypes[24]
+	mi := &file_wire_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2678,7 +2750,7 @@ func (x *SegmentTask) String() string {
 func (*SegmentTask) ProtoMessage() {}
 
 func (x *SegmentTask) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[24]
+	mi := &file_wire_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2691,7 +2763,7 @@ func (x *SegmentTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentTask.ProtoReflect.Descriptor instead.
 func (*SegmentTask) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{24}
+	return file_wire_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SegmentTask) GetIndex() uint64 {
@@ -2835,7 +2907,7 @@ type FinishTask struct {
 
 func (x *FinishTask) Reset() {
 	*x = FinishTask{}
-	mi := &file_wire_control_proto_msgTypes[25]
+	mi := &file_wire_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2847,7 +2919,7 @@ func (x *FinishTask) String() string {
 func (*FinishTask) ProtoMessage() {}
 
 func (x *FinishTask) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[25]
+	mi := &file_wire_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2860,7 +2932,7 @@ func (x *FinishTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishTask.ProtoReflect.Descriptor instead.
 func (*FinishTask) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{25}
+	return file_wire_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FinishTask) GetDestinationIndex() uint32 {
@@ -2971,7 +3043,7 @@ type ProbeTask struct {
 
 func (x *ProbeTask) Reset() {
 	*x = ProbeTask{}
-	mi := &file_wire_control_proto_msgTypes[26]
+	mi := &file_wire_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2983,7 +3055,7 @@ func (x *ProbeTask) String() string {
 func (*ProbeTask) ProtoMessage() {}
 
 func (x *ProbeTask) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[26]
+	mi := &file_wire_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2996,7 +3068,7 @@ func (x *ProbeTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeTask.ProtoReflect.Descriptor instead.
 func (*ProbeTask) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{26}
+	return file_wire_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ProbeTask) GetLimits() *v1.LinkProbe {
@@ -3053,6 +3125,8 @@ type TaskResult struct {
 	UnaffectedMask uint32 `protobuf:"varint,134,opt,name=unaffected_mask,json=unaffectedMask,proto3" json:"unaffected_mask,omitempty"`
 	// With failed_objects or range_failure: an object failed with DestinationError.is_name_taken.
 	HasTakenName bool `protobuf:"varint,266,opt,name=has_taken_name,json=hasTakenName,proto3" json:"has_taken_name,omitempty"`
+	// With failed_objects or range_failure: a source object was archived when it was read.
+	HasArchivedObject bool `protobuf:"varint,710,opt,name=has_archived_object,json=hasArchivedObject,proto3" json:"has_archived_object,omitempty"`
 	// Of a FinishTask with has_failures: such a name is no longer taken.
 	HasFreedName bool `protobuf:"varint,387,opt,name=has_freed_name,json=hasFreedName,proto3" json:"has_freed_name,omitempty"`
 	// The part of failed_objects that the listing has counted already, because they failed at another destination.
@@ -3066,7 +3140,7 @@ type TaskResult struct {
 
 func (x *TaskResult) Reset() {
 	*x = TaskResult{}
-	mi := &file_wire_control_proto_msgTypes[27]
+	mi := &file_wire_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3078,7 +3152,7 @@ func (x *TaskResult) String() string {
 func (*TaskResult) ProtoMessage() {}
 
 func (x *TaskResult) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[27]
+	mi := &file_wire_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3091,7 +3165,7 @@ func (x *TaskResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskResult.ProtoReflect.Descriptor instead.
 func (*TaskResult) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{27}
+	return file_wire_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TaskResult) GetTaskId() uint64 {
@@ -3255,6 +3329,13 @@ func (x *TaskResult) GetHasTakenName() bool {
 	return false
 }
 
+func (x *TaskResult) GetHasArchivedObject() bool {
+	if x != nil {
+		return x.HasArchivedObject
+	}
+	return false
+}
+
 func (x *TaskResult) GetHasFreedName() bool {
 	if x != nil {
 		return x.HasFreedName
@@ -3357,7 +3438,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_wire_control_proto_msgTypes[28]
+	mi := &file_wire_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3369,7 +3450,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[28]
+	mi := &file_wire_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3382,7 +3463,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{28}
+	return file_wire_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Report) GetAddress() string {
@@ -3667,7 +3748,7 @@ type WaitTimes struct {
 
 func (x *WaitTimes) Reset() {
 	*x = WaitTimes{}
-	mi := &file_wire_control_proto_msgTypes[29]
+	mi := &file_wire_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3679,7 +3760,7 @@ func (x *WaitTimes) String() string {
 func (*WaitTimes) ProtoMessage() {}
 
 func (x *WaitTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[29]
+	mi := &file_wire_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3692,7 +3773,7 @@ func (x *WaitTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitTimes.ProtoReflect.Descriptor instead.
 func (*WaitTimes) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{29}
+	return file_wire_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WaitTimes) GetLinkNanos() int64 {
@@ -3746,7 +3827,7 @@ type StoreSample struct {
 
 func (x *StoreSample) Reset() {
 	*x = StoreSample{}
-	mi := &file_wire_control_proto_msgTypes[30]
+	mi := &file_wire_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3758,7 +3839,7 @@ func (x *StoreSample) String() string {
 func (*StoreSample) ProtoMessage() {}
 
 func (x *StoreSample) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[30]
+	mi := &file_wire_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3771,7 +3852,7 @@ func (x *StoreSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreSample.ProtoReflect.Descriptor instead.
 func (*StoreSample) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{30}
+	return file_wire_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StoreSample) GetSalt() uint64 {
@@ -3821,7 +3902,7 @@ type SampledObject struct {
 
 func (x *SampledObject) Reset() {
 	*x = SampledObject{}
-	mi := &file_wire_control_proto_msgTypes[31]
+	mi := &file_wire_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3833,7 +3914,7 @@ func (x *SampledObject) String() string {
 func (*SampledObject) ProtoMessage() {}
 
 func (x *SampledObject) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[31]
+	mi := &file_wire_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3846,7 +3927,7 @@ func (x *SampledObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampledObject.ProtoReflect.Descriptor instead.
 func (*SampledObject) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{31}
+	return file_wire_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SampledObject) GetIdentity() uint32 {
@@ -3895,7 +3976,7 @@ type LinkReport struct {
 
 func (x *LinkReport) Reset() {
 	*x = LinkReport{}
-	mi := &file_wire_control_proto_msgTypes[32]
+	mi := &file_wire_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3907,7 +3988,7 @@ func (x *LinkReport) String() string {
 func (*LinkReport) ProtoMessage() {}
 
 func (x *LinkReport) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[32]
+	mi := &file_wire_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3920,7 +4001,7 @@ func (x *LinkReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReport.ProtoReflect.Descriptor instead.
 func (*LinkReport) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{32}
+	return file_wire_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LinkReport) GetRegion() string {
@@ -3998,7 +4079,7 @@ var File_wire_control_proto protoreflect.FileDescriptor
 const file_wire_control_proto_rawDesc = "" +
 	"\n" +
 	"\x12wire/control.proto\x12\n" +
-	"hopcopy.v1\x1a\x1bgoogle/protobuf/empty.proto\x1a\x14hopcopy/v1/job.proto\x1a\x15wire/checkpoint.proto\x1a\x14wire/key_range.proto\x1a\x10wire/reuse.proto\x1a\x0fwire/scan.proto\"\xd9\x04\n" +
+	"hopcopy.v1\x1a\x1bgoogle/protobuf/empty.proto\x1a\x18hopcopy/v1/archive.proto\x1a\x14hopcopy/v1/job.proto\x1a\x15wire/checkpoint.proto\x1a\x14wire/key_range.proto\x1a\x10wire/reuse.proto\x1a\x0fwire/scan.proto\"\xd9\x04\n" +
 	"\x06Launch\x12\x1d\n" +
 	"\n" +
 	"gateway_id\x18\x01 \x01(\tR\tgatewayId\x12\x15\n" +
@@ -4123,7 +4204,7 @@ const file_wire_control_proto_rawDesc = "" +
 	"\rcapacity_gbps\x18\t \x01(\x01R\fcapacityGbps\"&\n" +
 	"\n" +
 	"RegionPath\x12\x18\n" +
-	"\aregions\x18\x01 \x03(\tR\aregions\"\xf8\x02\n" +
+	"\aregions\x18\x01 \x03(\tR\aregions\"\xd7\x03\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x04pass\x18\x02 \x01(\v2\x10.hopcopy.v1.PassR\x04pass\x12*\n" +
@@ -4131,12 +4212,14 @@ const file_wire_control_proto_rawDesc = "" +
 	"\asegment\x18\x04 \x01(\v2\x17.hopcopy.v1.SegmentTaskH\x00R\asegment\x120\n" +
 	"\x06finish\x18\x05 \x01(\v2\x16.hopcopy.v1.FinishTaskH\x00R\x06finish\x12-\n" +
 	"\x05probe\x18\x06 \x01(\v2\x15.hopcopy.v1.ProbeTaskH\x00R\x05probe\x120\n" +
-	"\x06verify\x18\x15 \x01(\v2\x16.hopcopy.v1.VerifyTaskH\x00R\x06verify\x12>\n" +
+	"\x06verify\x18\x15 \x01(\v2\x16.hopcopy.v1.VerifyTaskH\x00R\x06verify\x12]\n" +
+	"\x16delete_restored_copies\x18\xc6\x05 \x01(\v2$.hopcopy.v1.DeleteRestoredCopiesTaskH\x00R\x14deleteRestoredCopies\x12>\n" +
 	"\vstore_probe\x18\xe4\x05 \x01(\v2\x1a.hopcopy.v1.StoreProbeTaskH\x00R\n" +
 	"storeProbeB\x06\n" +
 	"\x04kind\"7\n" +
 	"\x0eStoreProbeTask\x12%\n" +
-	"\x0elocation_index\x18\x01 \x01(\rR\rlocationIndex\"\x87\x01\n" +
+	"\x0elocation_index\x18\x01 \x01(\rR\rlocationIndex\"\x1a\n" +
+	"\x18DeleteRestoredCopiesTask\"\x87\x01\n" +
 	"\x04Pass\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12(\n" +
 	"\x10start_unix_nanos\x18\x02 \x01(\x03R\x0estartUnixNanos\x12=\n" +
@@ -4146,7 +4229,7 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x04pass\x18\x02 \x01(\v2\x10.hopcopy.v1.PassR\x04pass\x12\x1d\n" +
 	"\n" +
 	"gateway_id\x18\x03 \x01(\tR\tgatewayId\x12%\n" +
-	"\x0etopology_epoch\x18\x04 \x01(\x04R\rtopologyEpoch\"\xbf\x04\n" +
+	"\x0etopology_epoch\x18\x04 \x01(\x04R\rtopologyEpoch\"\xfc\x04\n" +
 	"\bListTask\x12:\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x1a.hopcopy.v1.ListCheckpointR\n" +
@@ -4170,7 +4253,8 @@ const file_wire_control_proto_rawDesc = "" +
 	"\runlisted_mask\x18x \x01(\rR\funlistedMask\x121\n" +
 	"\n" +
 	"hash_limit\x18[ \x01(\v2\x12.hopcopy.v1.VolumeR\thashLimit\x12.\n" +
-	"\x13compares_all_copies\x18\\ \x01(\bR\x11comparesAllCopies\"\x88\x01\n" +
+	"\x13compares_all_copies\x18\\ \x01(\bR\x11comparesAllCopies\x12;\n" +
+	"\frestore_plan\x18\xc6\x05 \x01(\v2\x17.hopcopy.v1.RestorePlanR\vrestorePlan\"\x88\x01\n" +
 	"\n" +
 	"SplitTerms\x12\"\n" +
 	"\rmin_key_count\x18\x01 \x01(\x03R\vminKeyCount\x121\n" +
@@ -4201,7 +4285,7 @@ const file_wire_control_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x03 \x01(\v2\x1a.hopcopy.v1.ListCheckpointR\n" +
 	"checkpoint\x125\n" +
-	"\bfailures\x18\x04 \x03(\v2\x19.hopcopy.v1.ObjectFailureR\bfailures\"\x9c\x06\n" +
+	"\bfailures\x18\x04 \x03(\v2\x19.hopcopy.v1.ObjectFailureR\bfailures\"\xd4\x06\n" +
 	"\aSegment\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12*\n" +
@@ -4225,7 +4309,8 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x0eorigin_indexes\x18Z \x03(\x04R\roriginIndexes\x12'\n" +
 	"\x0fdeletes_objects\x18[ \x01(\bR\x0edeletesObjects\x12 \n" +
 	"\vfailed_mask\x18\x86\x01 \x01(\rR\n" +
-	"failedMaskB\x10\n" +
+	"failedMask\x126\n" +
+	"\barchives\x18\xc6\x05 \x03(\v2\x19.hopcopy.v1.ArchiveVolumeR\barchivesB\x10\n" +
 	"\x0e_subtree_start\"\x91\x01\n" +
 	"\tLostRange\x12)\n" +
 	"\x10completion_index\x18\x01 \x01(\x04R\x0fcompletionIndex\x12\x16\n" +
@@ -4283,7 +4368,7 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x0erecounted_pass\x18\x18 \x01(\rR\rrecountedPass\x12)\n" +
 	"\x04scan\x18\x90\x03 \x01(\v2\x14.hopcopy.v1.ScanTaskR\x04scan\":\n" +
 	"\tProbeTask\x12-\n" +
-	"\x06limits\x18\x01 \x01(\v2\x15.hopcopy.v1.LinkProbeR\x06limits\"\xb9\n" +
+	"\x06limits\x18\x01 \x01(\v2\x15.hopcopy.v1.LinkProbeR\x06limits\"\xea\n" +
 	"\n" +
 	"\n" +
 	"TaskResult\x12\x17\n" +
@@ -4310,7 +4395,8 @@ const file_wire_control_proto_rawDesc = "" +
 	"\rdiffering_key\x18\\ \x01(\fR\fdifferingKey\x126\n" +
 	"\x17failed_destination_mask\x18x \x01(\rR\x15failedDestinationMask\x12(\n" +
 	"\x0funaffected_mask\x18\x86\x01 \x01(\rR\x0eunaffectedMask\x12%\n" +
-	"\x0ehas_taken_name\x18\x8a\x02 \x01(\bR\fhasTakenName\x12%\n" +
+	"\x0ehas_taken_name\x18\x8a\x02 \x01(\bR\fhasTakenName\x12/\n" +
+	"\x13has_archived_object\x18\xc6\x05 \x01(\bR\x11hasArchivedObject\x12%\n" +
 	"\x0ehas_freed_name\x18\x83\x03 \x01(\bR\fhasFreedName\x12,\n" +
 	"\x11recounted_objects\x18\xf3\x02 \x01(\x03R\x10recountedObjects\x12-\n" +
 	"\x04scan\x18\x90\x03 \x01(\v2\x18.hopcopy.v1.ScanProgressR\x04scan\x121\n" +
@@ -4424,66 +4510,69 @@ func file_wire_control_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_wire_control_proto_goTypes = []any{
-	(GatewayMode)(0),           // 0: hopcopy.v1.GatewayMode
-	(TaskOutcome)(0),           // 1: hopcopy.v1.TaskOutcome
-	(*Launch)(nil),             // 2: hopcopy.v1.Launch
-	(*Peer)(nil),               // 3: hopcopy.v1.Peer
-	(*Directive)(nil),          // 4: hopcopy.v1.Directive
-	(*Grant)(nil),              // 5: hopcopy.v1.Grant
-	(*Assignment)(nil),         // 6: hopcopy.v1.Assignment
-	(*RootHistory)(nil),        // 7: hopcopy.v1.RootHistory
-	(*EnclosingJob)(nil),       // 8: hopcopy.v1.EnclosingJob
-	(*Topology)(nil),           // 9: hopcopy.v1.Topology
-	(*TopologyDelta)(nil),      // 10: hopcopy.v1.TopologyDelta
-	(*OutgoingLink)(nil),       // 11: hopcopy.v1.OutgoingLink
-	(*RegionPath)(nil),         // 12: hopcopy.v1.RegionPath
-	(*Task)(nil),               // 13: hopcopy.v1.Task
-	(*StoreProbeTask)(nil),     // 14: hopcopy.v1.StoreProbeTask
-	(*Pass)(nil),               // 15: hopcopy.v1.Pass
-	(*FencingToken)(nil),       // 16: hopcopy.v1.FencingToken
-	(*ListTask)(nil),           // 17: hopcopy.v1.ListTask
-	(*SplitTerms)(nil),         // 18: hopcopy.v1.SplitTerms
-	(*ShardSummary)(nil),       // 19: hopcopy.v1.ShardSummary
-	(*ShardSplit)(nil),         // 20: hopcopy.v1.ShardSplit
-	(*SplitPoint)(nil),         // 21: hopcopy.v1.SplitPoint
-	(*ListBatch)(nil),          // 22: hopcopy.v1.ListBatch
-	(*Segment)(nil),            // 23: hopcopy.v1.Segment
-	(*LostRange)(nil),          // 24: hopcopy.v1.LostRange
-	(*Demand)(nil),             // 25: hopcopy.v1.Demand
-	(*SegmentTask)(nil),        // 26: hopcopy.v1.SegmentTask
-	(*FinishTask)(nil),         // 27: hopcopy.v1.FinishTask
-	(*ProbeTask)(nil),          // 28: hopcopy.v1.ProbeTask
-	(*TaskResult)(nil),         // 29: hopcopy.v1.TaskResult
-	(*Report)(nil),             // 30: hopcopy.v1.Report
-	(*WaitTimes)(nil),          // 31: hopcopy.v1.WaitTimes
-	(*StoreSample)(nil),        // 32: hopcopy.v1.StoreSample
-	(*SampledObject)(nil),      // 33: hopcopy.v1.SampledObject
-	(*LinkReport)(nil),         // 34: hopcopy.v1.LinkReport
-	nil,                        // 35: hopcopy.v1.Directive.SplitLimitsEntry
-	nil,                        // 36: hopcopy.v1.Topology.StoreIdentitiesEntry
-	nil,                        // 37: hopcopy.v1.Report.StoreIdentitiesEntry
-	(*v1.JobSpec)(nil),         // 38: hopcopy.v1.JobSpec
-	(*v1.Route)(nil),           // 39: hopcopy.v1.Route
-	(*v1.Link)(nil),            // 40: hopcopy.v1.Link
-	(*VerifyTask)(nil),         // 41: hopcopy.v1.VerifyTask
-	(*PrivateMasks)(nil),       // 42: hopcopy.v1.PrivateMasks
-	(*ListCheckpoint)(nil),     // 43: hopcopy.v1.ListCheckpoint
-	(*KeyRange)(nil),           // 44: hopcopy.v1.KeyRange
-	(*Volume)(nil),             // 45: hopcopy.v1.Volume
-	(*ReuseTerms)(nil),         // 46: hopcopy.v1.ReuseTerms
-	(*v1.ObjectFailure)(nil),   // 47: hopcopy.v1.ObjectFailure
-	(*v1.Omissions)(nil),       // 48: hopcopy.v1.Omissions
-	(*v1.ObjectCounts)(nil),    // 49: hopcopy.v1.ObjectCounts
-	(*ScanTask)(nil),           // 50: hopcopy.v1.ScanTask
-	(*v1.LinkProbe)(nil),       // 51: hopcopy.v1.LinkProbe
-	(*v1.ContentSample)(nil),   // 52: hopcopy.v1.ContentSample
-	(*v1.LinkMeasurement)(nil), // 53: hopcopy.v1.LinkMeasurement
-	(*v1.SelectionReport)(nil), // 54: hopcopy.v1.SelectionReport
-	(*ScanProgress)(nil),       // 55: hopcopy.v1.ScanProgress
-	(*VerifyResult)(nil),       // 56: hopcopy.v1.VerifyResult
-	(*emptypb.Empty)(nil),      // 57: google.protobuf.Empty
+	(GatewayMode)(0),                 // 0: hopcopy.v1.GatewayMode
+	(TaskOutcome)(0),                 // 1: hopcopy.v1.TaskOutcome
+	(*Launch)(nil),                   // 2: hopcopy.v1.Launch
+	(*Peer)(nil),                     // 3: hopcopy.v1.Peer
+	(*Directive)(nil),                // 4: hopcopy.v1.Directive
+	(*Grant)(nil),                    // 5: hopcopy.v1.Grant
+	(*Assignment)(nil),               // 6: hopcopy.v1.Assignment
+	(*RootHistory)(nil),              // 7: hopcopy.v1.RootHistory
+	(*EnclosingJob)(nil),             // 8: hopcopy.v1.EnclosingJob
+	(*Topology)(nil),                 // 9: hopcopy.v1.Topology
+	(*TopologyDelta)(nil),            // 10: hopcopy.v1.TopologyDelta
+	(*OutgoingLink)(nil),             // 11: hopcopy.v1.OutgoingLink
+	(*RegionPath)(nil),               // 12: hopcopy.v1.RegionPath
+	(*Task)(nil),                     // 13: hopcopy.v1.Task
+	(*StoreProbeTask)(nil),           // 14: hopcopy.v1.StoreProbeTask
+	(*DeleteRestoredCopiesTask)(nil), // 15: hopcopy.v1.DeleteRestoredCopiesTask
+	(*Pass)(nil),                     // 16: hopcopy.v1.Pass
+	(*FencingToken)(nil),             // 17: hopcopy.v1.FencingToken
+	(*ListTask)(nil),                 // 18: hopcopy.v1.ListTask
+	(*SplitTerms)(nil),               // 19: hopcopy.v1.SplitTerms
+	(*ShardSummary)(nil),             // 20: hopcopy.v1.ShardSummary
+	(*ShardSplit)(nil),               // 21: hopcopy.v1.ShardSplit
+	(*SplitPoint)(nil),               // 22: hopcopy.v1.SplitPoint
+	(*ListBatch)(nil),                // 23: hopcopy.v1.ListBatch
+	(*Segment)(nil),                  // 24: hopcopy.v1.Segment
+	(*LostRange)(nil),                // 25: hopcopy.v1.LostRange
+	(*Demand)(nil),                   // 26: hopcopy.v1.Demand
+	(*SegmentTask)(nil),              // 27: hopcopy.v1.SegmentTask
+	(*FinishTask)(nil),               // 28: hopcopy.v1.FinishTask
+	(*ProbeTask)(nil),                // 29: hopcopy.v1.ProbeTask
+	(*TaskResult)(nil),               // 30: hopcopy.v1.TaskResult
+	(*Report)(nil),                   // 31: hopcopy.v1.Report
+	(*WaitTimes)(nil),                // 32: hopcopy.v1.WaitTimes
+	(*StoreSample)(nil),              // 33: hopcopy.v1.StoreSample
+	(*SampledObject)(nil),            // 34: hopcopy.v1.SampledObject
+	(*LinkReport)(nil),               // 35: hopcopy.v1.LinkReport
+	nil,                              // 36: hopcopy.v1.Directive.SplitLimitsEntry
+	nil,                              // 37: hopcopy.v1.Topology.StoreIdentitiesEntry
+	nil,                              // 38: hopcopy.v1.Report.StoreIdentitiesEntry
+	(*v1.JobSpec)(nil),               // 39: hopcopy.v1.JobSpec
+	(*v1.Route)(nil),                 // 40: hopcopy.v1.Route
+	(*v1.Link)(nil),                  // 41: hopcopy.v1.Link
+	(*VerifyTask)(nil),               // 42: hopcopy.v1.VerifyTask
+	(*PrivateMasks)(nil),             // 43: hopcopy.v1.PrivateMasks
+	(*ListCheckpoint)(nil),           // 44: hopcopy.v1.ListCheckpoint
+	(*KeyRange)(nil),                 // 45: hopcopy.v1.KeyRange
+	(*Volume)(nil),                   // 46: hopcopy.v1.Volume
+	(*ReuseTerms)(nil),               // 47: hopcopy.v1.ReuseTerms
+	(*v1.RestorePlan)(nil),           // 48: hopcopy.v1.RestorePlan
+	(*v1.ObjectFailure)(nil),         // 49: hopcopy.v1.ObjectFailure
+	(*v1.Omissions)(nil),             // 50: hopcopy.v1.Omissions
+	(*v1.ObjectCounts)(nil),          // 51: hopcopy.v1.ObjectCounts
+	(*v1.ArchiveVolume)(nil),         // 52: hopcopy.v1.ArchiveVolume
+	(*ScanTask)(nil),                 // 53: hopcopy.v1.ScanTask
+	(*v1.LinkProbe)(nil),             // 54: hopcopy.v1.LinkProbe
+	(*v1.ContentSample)(nil),         // 55: hopcopy.v1.ContentSample
+	(*v1.LinkMeasurement)(nil),       // 56: hopcopy.v1.LinkMeasurement
+	(*v1.SelectionReport)(nil),       // 57: hopcopy.v1.SelectionReport
+	(*ScanProgress)(nil),             // 58: hopcopy.v1.ScanProgress
+	(*VerifyResult)(nil),             // 59: hopcopy.v1.VerifyResult
+	(*emptypb.Empty)(nil),            // 60: google.protobuf.Empty
 }
 var file_wire_control_proto_depIdxs = []int32{
 	3,  // 0: hopcopy.v1.Launch.coordinators:type_name -> hopcopy.v1.Peer
@@ -4493,85 +4582,88 @@ var file_wire_control_proto_depIdxs = []int32{
 	9,  // 4: hopcopy.v1.Directive.topology:type_name -> hopcopy.v1.Topology
 	10, // 5: hopcopy.v1.Directive.topology_delta:type_name -> hopcopy.v1.TopologyDelta
 	13, // 6: hopcopy.v1.Directive.tasks:type_name -> hopcopy.v1.Task
-	35, // 7: hopcopy.v1.Directive.split_limits:type_name -> hopcopy.v1.Directive.SplitLimitsEntry
+	36, // 7: hopcopy.v1.Directive.split_limits:type_name -> hopcopy.v1.Directive.SplitLimitsEntry
 	3,  // 8: hopcopy.v1.Directive.coordinators:type_name -> hopcopy.v1.Peer
-	38, // 9: hopcopy.v1.Assignment.spec:type_name -> hopcopy.v1.JobSpec
+	39, // 9: hopcopy.v1.Assignment.spec:type_name -> hopcopy.v1.JobSpec
 	8,  // 10: hopcopy.v1.Assignment.enclosing_jobs:type_name -> hopcopy.v1.EnclosingJob
 	7,  // 11: hopcopy.v1.Assignment.root_histories:type_name -> hopcopy.v1.RootHistory
 	3,  // 12: hopcopy.v1.Topology.peers:type_name -> hopcopy.v1.Peer
-	39, // 13: hopcopy.v1.Topology.routes:type_name -> hopcopy.v1.Route
-	40, // 14: hopcopy.v1.Topology.resend_links:type_name -> hopcopy.v1.Link
+	40, // 13: hopcopy.v1.Topology.routes:type_name -> hopcopy.v1.Route
+	41, // 14: hopcopy.v1.Topology.resend_links:type_name -> hopcopy.v1.Link
 	11, // 15: hopcopy.v1.Topology.links:type_name -> hopcopy.v1.OutgoingLink
 	12, // 16: hopcopy.v1.Topology.message_paths:type_name -> hopcopy.v1.RegionPath
-	36, // 17: hopcopy.v1.Topology.store_identities:type_name -> hopcopy.v1.Topology.StoreIdentitiesEntry
+	37, // 17: hopcopy.v1.Topology.store_identities:type_name -> hopcopy.v1.Topology.StoreIdentitiesEntry
 	9,  // 18: hopcopy.v1.TopologyDelta.values:type_name -> hopcopy.v1.Topology
-	15, // 19: hopcopy.v1.Task.pass:type_name -> hopcopy.v1.Pass
-	17, // 20: hopcopy.v1.Task.list:type_name -> hopcopy.v1.ListTask
-	26, // 21: hopcopy.v1.Task.segment:type_name -> hopcopy.v1.SegmentTask
-	27, // 22: hopcopy.v1.Task.finish:type_name -> hopcopy.v1.FinishTask
-	28, // 23: hopcopy.v1.Task.probe:type_name -> hopcopy.v1.ProbeTask
-	41, // 24: hopcopy.v1.Task.verify:type_name -> hopcopy.v1.VerifyTask
-	14, // 25: hopcopy.v1.Task.store_probe:type_name -> hopcopy.v1.StoreProbeTask
-	42, // 26: hopcopy.v1.Pass.private_masks:type_name -> hopcopy.v1.PrivateMasks
-	15, // 27: hopcopy.v1.FencingToken.pass:type_name -> hopcopy.v1.Pass
-	43, // 28: hopcopy.v1.ListTask.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	44, // 29: hopcopy.v1.ListTask.keys:type_name -> hopcopy.v1.KeyRange
-	18, // 30: hopcopy.v1.ListTask.split_terms:type_name -> hopcopy.v1.SplitTerms
-	45, // 31: hopcopy.v1.ListTask.other_work:type_name -> hopcopy.v1.Volume
-	46, // 32: hopcopy.v1.ListTask.reuse_terms:type_name -> hopcopy.v1.ReuseTerms
-	45, // 33: hopcopy.v1.ListTask.hash_limit:type_name -> hopcopy.v1.Volume
-	44, // 34: hopcopy.v1.ShardSummary.keys:type_name -> hopcopy.v1.KeyRange
-	43, // 35: hopcopy.v1.ShardSummary.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	21, // 36: hopcopy.v1.ShardSplit.points:type_name -> hopcopy.v1.SplitPoint
-	20, // 37: hopcopy.v1.ListBatch.split:type_name -> hopcopy.v1.ShardSplit
-	23, // 38: hopcopy.v1.ListBatch.segments:type_name -> hopcopy.v1.Segment
-	43, // 39: hopcopy.v1.ListBatch.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	47, // 40: hopcopy.v1.ListBatch.failures:type_name -> hopcopy.v1.ObjectFailure
-	45, // 41: hopcopy.v1.Segment.listed:type_name -> hopcopy.v1.Volume
-	45, // 42: hopcopy.v1.Segment.failed:type_name -> hopcopy.v1.Volume
-	45, // 43: hopcopy.v1.Segment.unchanged:type_name -> hopcopy.v1.Volume
-	25, // 44: hopcopy.v1.Segment.demands:type_name -> hopcopy.v1.Demand
-	24, // 45: hopcopy.v1.Segment.lost_range:type_name -> hopcopy.v1.LostRange
-	48, // 46: hopcopy.v1.Segment.omissions:type_name -> hopcopy.v1.Omissions
-	49, // 47: hopcopy.v1.Segment.counts:type_name -> hopcopy.v1.ObjectCounts
-	45, // 48: hopcopy.v1.Demand.payload:type_name -> hopcopy.v1.Volume
-	45, // 49: hopcopy.v1.Demand.reused:type_name -> hopcopy.v1.Volume
-	45, // 50: hopcopy.v1.Demand.hashed:type_name -> hopcopy.v1.Volume
-	25, // 51: hopcopy.v1.Demand.parts:type_name -> hopcopy.v1.Demand
-	24, // 52: hopcopy.v1.SegmentTask.lost_range:type_name -> hopcopy.v1.LostRange
-	45, // 53: hopcopy.v1.FinishTask.total:type_name -> hopcopy.v1.Volume
-	50, // 54: hopcopy.v1.FinishTask.scan:type_name -> hopcopy.v1.ScanTask
-	51, // 55: hopcopy.v1.ProbeTask.limits:type_name -> hopcopy.v1.LinkProbe
-	1,  // 56: hopcopy.v1.TaskResult.outcome:type_name -> hopcopy.v1.TaskOutcome
-	45, // 57: hopcopy.v1.TaskResult.verified:type_name -> hopcopy.v1.Volume
-	49, // 58: hopcopy.v1.TaskResult.counts:type_name -> hopcopy.v1.ObjectCounts
-	47, // 59: hopcopy.v1.TaskResult.failures:type_name -> hopcopy.v1.ObjectFailure
-	52, // 60: hopcopy.v1.TaskResult.content_sample:type_name -> hopcopy.v1.ContentSample
-	23, // 61: hopcopy.v1.TaskResult.lost_ranges:type_name -> hopcopy.v1.Segment
-	53, // 62: hopcopy.v1.TaskResult.measurement:type_name -> hopcopy.v1.LinkMeasurement
-	54, // 63: hopcopy.v1.TaskResult.selection_report:type_name -> hopcopy.v1.SelectionReport
-	25, // 64: hopcopy.v1.TaskResult.fallback_demands:type_name -> hopcopy.v1.Demand
-	45, // 65: hopcopy.v1.TaskResult.unchanged:type_name -> hopcopy.v1.Volume
-	55, // 66: hopcopy.v1.TaskResult.scan:type_name -> hopcopy.v1.ScanProgress
-	56, // 67: hopcopy.v1.TaskResult.verify:type_name -> hopcopy.v1.VerifyResult
-	5,  // 68: hopcopy.v1.Report.grant:type_name -> hopcopy.v1.Grant
-	34, // 69: hopcopy.v1.Report.links:type_name -> hopcopy.v1.LinkReport
-	29, // 70: hopcopy.v1.Report.results:type_name -> hopcopy.v1.TaskResult
-	22, // 71: hopcopy.v1.Report.list_batches:type_name -> hopcopy.v1.ListBatch
-	37, // 72: hopcopy.v1.Report.store_identities:type_name -> hopcopy.v1.Report.StoreIdentitiesEntry
-	32, // 73: hopcopy.v1.Report.samples:type_name -> hopcopy.v1.StoreSample
-	31, // 74: hopcopy.v1.Report.wait_times:type_name -> hopcopy.v1.WaitTimes
-	25, // 75: hopcopy.v1.StoreSample.source_demand:type_name -> hopcopy.v1.Demand
-	33, // 76: hopcopy.v1.StoreSample.objects:type_name -> hopcopy.v1.SampledObject
-	30, // 77: hopcopy.v1.ControlService.Attach:input_type -> hopcopy.v1.Report
-	57, // 78: hopcopy.v1.ControlService.AwaitLeadership:input_type -> google.protobuf.Empty
-	4,  // 79: hopcopy.v1.ControlService.Attach:output_type -> hopcopy.v1.Directive
-	57, // 80: hopcopy.v1.ControlService.AwaitLeadership:output_type -> google.protobuf.Empty
-	79, // [79:81] is the sub-list for method output_type
-	77, // [77:79] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	16, // 19: hopcopy.v1.Task.pass:type_name -> hopcopy.v1.Pass
+	18, // 20: hopcopy.v1.Task.list:type_name -> hopcopy.v1.ListTask
+	27, // 21: hopcopy.v1.Task.segment:type_name -> hopcopy.v1.SegmentTask
+	28, // 22: hopcopy.v1.Task.finish:type_name -> hopcopy.v1.FinishTask
+	29, // 23: hopcopy.v1.Task.probe:type_name -> hopcopy.v1.ProbeTask
+	42, // 24: hopcopy.v1.Task.verify:type_name -> hopcopy.v1.VerifyTask
+	15, // 25: hopcopy.v1.Task.delete_restored_copies:type_name -> hopcopy.v1.DeleteRestoredCopiesTask
+	14, // 26: hopcopy.v1.Task.store_probe:type_name -> hopcopy.v1.StoreProbeTask
+	43, // 27: hopcopy.v1.Pass.private_masks:type_name -> hopcopy.v1.PrivateMasks
+	16, // 28: hopcopy.v1.FencingToken.pass:type_name -> hopcopy.v1.Pass
+	44, // 29: hopcopy.v1.ListTask.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	45, // 30: hopcopy.v1.ListTask.keys:type_name -> hopcopy.v1.KeyRange
+	19, // 31: hopcopy.v1.ListTask.split_terms:type_name -> hopcopy.v1.SplitTerms
+	46, // 32: hopcopy.v1.ListTask.other_work:type_name -> hopcopy.v1.Volume
+	47, // 33: hopcopy.v1.ListTask.reuse_terms:type_name -> hopcopy.v1.ReuseTerms
+	46, // 34: hopcopy.v1.ListTask.hash_limit:type_name -> hopcopy.v1.Volume
+	48, // 35: hopcopy.v1.ListTask.restore_plan:type_name -> hopcopy.v1.RestorePlan
+	45, // 36: hopcopy.v1.ShardSummary.keys:type_name -> hopcopy.v1.KeyRange
+	44, // 37: hopcopy.v1.ShardSummary.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	22, // 38: hopcopy.v1.ShardSplit.points:type_name -> hopcopy.v1.SplitPoint
+	21, // 39: hopcopy.v1.ListBatch.split:type_name -> hopcopy.v1.ShardSplit
+	24, // 40: hopcopy.v1.ListBatch.segments:type_name -> hopcopy.v1.Segment
+	44, // 41: hopcopy.v1.ListBatch.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	49, // 42: hopcopy.v1.ListBatch.failures:type_name -> hopcopy.v1.ObjectFailure
+	46, // 43: hopcopy.v1.Segment.listed:type_name -> hopcopy.v1.Volume
+	46, // 44: hopcopy.v1.Segment.failed:type_name -> hopcopy.v1.Volume
+	46, // 45: hopcopy.v1.Segment.unchanged:type_name -> hopcopy.v1.Volume
+	26, // 46: hopcopy.v1.Segment.demands:type_name -> hopcopy.v1.Demand
+	25, // 47: hopcopy.v1.Segment.lost_range:type_name -> hopcopy.v1.LostRange
+	50, // 48: hopcopy.v1.Segment.omissions:type_name -> hopcopy.v1.Omissions
+	51, // 49: hopcopy.v1.Segment.counts:type_name -> hopcopy.v1.ObjectCounts
+	52, // 50: hopcopy.v1.Segment.archives:type_name -> hopcopy.v1.ArchiveVolume
+	46, // 51: hopcopy.v1.Demand.payload:type_name -> hopcopy.v1.Volume
+	46, // 52: hopcopy.v1.Demand.reused:type_name -> hopcopy.v1.Volume
+	46, // 53: hopcopy.v1.Demand.hashed:type_name -> hopcopy.v1.Volume
+	26, // 54: hopcopy.v1.Demand.parts:type_name -> hopcopy.v1.Demand
+	25, // 55: hopcopy.v1.SegmentTask.lost_range:type_name -> hopcopy.v1.LostRange
+	46, // 56: hopcopy.v1.FinishTask.total:type_name -> hopcopy.v1.Volume
+	53, // 57: hopcopy.v1.FinishTask.scan:type_name -> hopcopy.v1.ScanTask
+	54, // 58: hopcopy.v1.ProbeTask.limits:type_name -> hopcopy.v1.LinkProbe
+	1,  // 59: hopcopy.v1.TaskResult.outcome:type_name -> hopcopy.v1.TaskOutcome
+	46, // 60: hopcopy.v1.TaskResult.verified:type_name -> hopcopy.v1.Volume
+	51, // 61: hopcopy.v1.TaskResult.counts:type_name -> hopcopy.v1.ObjectCounts
+	49, // 62: hopcopy.v1.TaskResult.failures:type_name -> hopcopy.v1.ObjectFailure
+	55, // 63: hopcopy.v1.TaskResult.content_sample:type_name -> hopcopy.v1.ContentSample
+	24, // 64: hopcopy.v1.TaskResult.lost_ranges:type_name -> hopcopy.v1.Segment
+	56, // 65: hopcopy.v1.TaskResult.measurement:type_name -> hopcopy.v1.LinkMeasurement
+	57, // 66: hopcopy.v1.TaskResult.selection_report:type_name -> hopcopy.v1.SelectionReport
+	26, // 67: hopcopy.v1.TaskResult.fallback_demands:type_name -> hopcopy.v1.Demand
+	46, // 68: hopcopy.v1.TaskResult.unchanged:type_name -> hopcopy.v1.Volume
+	58, // 69: hopcopy.v1.TaskResult.scan:type_name -> hopcopy.v1.ScanProgress
+	59, // 70: hopcopy.v1.TaskResult.verify:type_name -> hopcopy.v1.VerifyResult
+	5,  // 71: hopcopy.v1.Report.grant:type_name -> hopcopy.v1.Grant
+	35, // 72: hopcopy.v1.Report.links:type_name -> hopcopy.v1.LinkReport
+	30, // 73: hopcopy.v1.Report.results:type_name -> hopcopy.v1.TaskResult
+	23, // 74: hopcopy.v1.Report.list_batches:type_name -> hopcopy.v1.ListBatch
+	38, // 75: hopcopy.v1.Report.store_identities:type_name -> hopcopy.v1.Report.StoreIdentitiesEntry
+	33, // 76: hopcopy.v1.Report.samples:type_name -> hopcopy.v1.StoreSample
+	32, // 77: hopcopy.v1.Report.wait_times:type_name -> hopcopy.v1.WaitTimes
+	26, // 78: hopcopy.v1.StoreSample.source_demand:type_name -> hopcopy.v1.Demand
+	34, // 79: hopcopy.v1.StoreSample.objects:type_name -> hopcopy.v1.SampledObject
+	31, // 80: hopcopy.v1.ControlService.Attach:input_type -> hopcopy.v1.Report
+	60, // 81: hopcopy.v1.ControlService.AwaitLeadership:input_type -> google.protobuf.Empty
+	4,  // 82: hopcopy.v1.ControlService.Attach:output_type -> hopcopy.v1.Directive
+	60, // 83: hopcopy.v1.ControlService.AwaitLeadership:output_type -> google.protobuf.Empty
+	82, // [82:84] is the sub-list for method output_type
+	80, // [80:82] is the sub-list for method input_type
+	80, // [80:80] is the sub-list for extension type_name
+	80, // [80:80] is the sub-list for extension extendee
+	0,  // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_wire_control_proto_init() }
@@ -4589,17 +4681,18 @@ func file_wire_control_proto_init() {
 		(*Task_Finish)(nil),
 		(*Task_Probe)(nil),
 		(*Task_Verify)(nil),
+		(*Task_DeleteRestoredCopies)(nil),
 		(*Task_StoreProbe)(nil),
 	}
-	file_wire_control_proto_msgTypes[21].OneofWrappers = []any{}
-	file_wire_control_proto_msgTypes[24].OneofWrappers = []any{}
+	file_wire_control_proto_msgTypes[22].OneofWrappers = []any{}
+	file_wire_control_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_control_proto_rawDesc), len(file_wire_control_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1661,8 +1661,15 @@ type PassProgress struct {
 	// The destinations that may lack one of failed_objects. Zero means all of them.
 	FailedMask uint32 `protobuf:"varint,134,opt,name=failed_mask,json=failedMask,proto3" json:"failed_mask,omitempty"`
 	// A segment has deletes_objects, and a result has has_taken_name.
-	HasDeletions bool `protobuf:"varint,266,opt,name=has_deletions,json=hasDeletions,proto3" json:"has_deletions,omitempty"`
-	HasTakenName bool `protobuf:"varint,267,opt,name=has_taken_name,json=hasTakenName,proto3" json:"has_taken_name,omitempty"`
+	HasDeletions bool                `protobuf:"varint,266,opt,name=has_deletions,json=hasDeletions,proto3" json:"has_deletions,omitempty"`
+	HasTakenName bool                `protobuf:"varint,267,opt,name=has_taken_name,json=hasTakenName,proto3" json:"has_taken_name,omitempty"`
+	Archives     []*v1.ArchiveVolume `protobuf:"bytes,710,rep,name=archives,proto3" json:"archives,omitempty"`
+	// The duration of a listing whose restores are quoted, with the boot of its VMs.
+	ListingNanos int64 `protobuf:"varint,712,opt,name=listing_nanos,json=listingNanos,proto3" json:"listing_nanos,omitempty"`
+	// The pass has ended, and its wait for restores has begun.
+	HasAwaitedRestores bool `protobuf:"varint,713,opt,name=has_awaited_restores,json=hasAwaitedRestores,proto3" json:"has_awaited_restores,omitempty"`
+	// A DeleteRestoredCopiesTask has ended.
+	AreRestoredCopiesDeleted bool `protobuf:"varint,711,opt,name=are_restored_copies_deleted,json=areRestoredCopiesDeleted,proto3" json:"are_restored_copies_deleted,omitempty"`
 	// Set only in ProgressRecord.previous_pass, except by earlier releases.
 	Number uint32 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
 	// Set only in ProgressRecord.previous_pass: the failures that Job named for that pass.
@@ -1782,6 +1789,34 @@ func (x *PassProgress) GetHasDeletions() bool {
 func (x *PassProgress) GetHasTakenName() bool {
 	if x != nil {
 		return x.HasTakenName
+	}
+	return false
+}
+
+func (x *PassProgress) GetArchives() []*v1.ArchiveVolume {
+	if x != nil {
+		return x.Archives
+	}
+	return nil
+}
+
+func (x *PassProgress) GetListingNanos() int64 {
+	if x != nil {
+		return x.ListingNanos
+	}
+	return 0
+}
+
+func (x *PassProgress) GetHasAwaitedRestores() bool {
+	if x != nil {
+		return x.HasAwaitedRestores
+	}
+	return false
+}
+
+func (x *PassProgress) GetAreRestoredCopiesDeleted() bool {
+	if x != nil {
+		return x.AreRestoredCopiesDeleted
 	}
 	return false
 }
@@ -2998,7 +3033,7 @@ var File_wire_state_proto protoreflect.FileDescriptor
 const file_wire_state_proto_rawDesc = "" +
 	"\n" +
 	"\x10wire/state.proto\x12\n" +
-	"hopcopy.v1\x1a\x15wire/checkpoint.proto\x1a\x12wire/control.proto\x1a\x0fwire/scan.proto\x1a\x10wire/shard.proto\x1a\x14hopcopy/v1/job.proto\x1a\x18hopcopy/v1/monitor.proto\x1a\x15hopcopy/v1/wait.proto\"\xd5\x03\n" +
+	"hopcopy.v1\x1a\x15wire/checkpoint.proto\x1a\x12wire/control.proto\x1a\x0fwire/scan.proto\x1a\x10wire/shard.proto\x1a\x18hopcopy/v1/archive.proto\x1a\x14hopcopy/v1/job.proto\x1a\x18hopcopy/v1/monitor.proto\x1a\x15hopcopy/v1/wait.proto\"\xd5\x03\n" +
 	"\x06Record\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12)\n" +
 	"\x03job\x18\x02 \x01(\v2\x15.hopcopy.v1.JobRecordH\x00R\x03job\x128\n" +
@@ -3161,7 +3196,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aA\n" +
 	"\x13PriorPoolBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xe7\x05\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xb8\a\n" +
 	"\fPassProgress\x12:\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x1a.hopcopy.v1.ListCheckpointR\n" +
@@ -3177,7 +3212,11 @@ const file_wire_state_proto_rawDesc = "" +
 	"\vfailed_mask\x18\x86\x01 \x01(\rR\n" +
 	"failedMask\x12$\n" +
 	"\rhas_deletions\x18\x8a\x02 \x01(\bR\fhasDeletions\x12%\n" +
-	"\x0ehas_taken_name\x18\x8b\x02 \x01(\bR\fhasTakenName\x12\x16\n" +
+	"\x0ehas_taken_name\x18\x8b\x02 \x01(\bR\fhasTakenName\x126\n" +
+	"\barchives\x18\xc6\x05 \x03(\v2\x19.hopcopy.v1.ArchiveVolumeR\barchives\x12$\n" +
+	"\rlisting_nanos\x18\xc8\x05 \x01(\x03R\flistingNanos\x121\n" +
+	"\x14has_awaited_restores\x18\xc9\x05 \x01(\bR\x12hasAwaitedRestores\x12>\n" +
+	"\x1bare_restored_copies_deleted\x18\xc7\x05 \x01(\bR\x18areRestoredCopiesDeleted\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\rR\x06number\x125\n" +
 	"\bfailures\x18\x06 \x03(\v2\x19.hopcopy.v1.ObjectFailureR\bfailures\x12;\n" +
 	"\fverification\x18\x90\x03 \x01(\v2\x16.hopcopy.v1.VerifyScanR\fverification\"\xdd\a\n" +
@@ -3397,18 +3436,19 @@ var file_wire_state_proto_goTypes = []any{
 	(*ListCheckpoint)(nil),    // 41: hopcopy.v1.ListCheckpoint
 	(*ShardSet)(nil),          // 42: hopcopy.v1.ShardSet
 	(*Volume)(nil),            // 43: hopcopy.v1.Volume
-	(*v1.ObjectFailure)(nil),  // 44: hopcopy.v1.ObjectFailure
-	(*VerifyScan)(nil),        // 45: hopcopy.v1.VerifyScan
-	(*v1.Omissions)(nil),      // 46: hopcopy.v1.Omissions
-	(*v1.ObjectCounts)(nil),   // 47: hopcopy.v1.ObjectCounts
-	(*v1.WrittenObjects)(nil), // 48: hopcopy.v1.WrittenObjects
-	(*FinishTask)(nil),        // 49: hopcopy.v1.FinishTask
-	(*Scan)(nil),              // 50: hopcopy.v1.Scan
-	(*Task)(nil),              // 51: hopcopy.v1.Task
-	(*Report)(nil),            // 52: hopcopy.v1.Report
-	(*Grant)(nil),             // 53: hopcopy.v1.Grant
-	(*Segment)(nil),           // 54: hopcopy.v1.Segment
-	(v1.WaitCause)(0),         // 55: hopcopy.v1.WaitCause
+	(*v1.ArchiveVolume)(nil),  // 44: hopcopy.v1.ArchiveVolume
+	(*v1.ObjectFailure)(nil),  // 45: hopcopy.v1.ObjectFailure
+	(*VerifyScan)(nil),        // 46: hopcopy.v1.VerifyScan
+	(*v1.Omissions)(nil),      // 47: hopcopy.v1.Omissions
+	(*v1.ObjectCounts)(nil),   // 48: hopcopy.v1.ObjectCounts
+	(*v1.WrittenObjects)(nil), // 49: hopcopy.v1.WrittenObjects
+	(*FinishTask)(nil),        // 50: hopcopy.v1.FinishTask
+	(*Scan)(nil),              // 51: hopcopy.v1.Scan
+	(*Task)(nil),              // 52: hopcopy.v1.Task
+	(*Report)(nil),            // 53: hopcopy.v1.Report
+	(*Grant)(nil),             // 54: hopcopy.v1.Grant
+	(*Segment)(nil),           // 55: hopcopy.v1.Segment
+	(v1.WaitCause)(0),         // 56: hopcopy.v1.WaitCause
 }
 var file_wire_state_proto_depIdxs = []int32{
 	8,  // 0: hopcopy.v1.Record.job:type_name -> hopcopy.v1.JobRecord
@@ -3450,44 +3490,45 @@ var file_wire_state_proto_depIdxs = []int32{
 	42, // 36: hopcopy.v1.PassProgress.listing_shards:type_name -> hopcopy.v1.ShardSet
 	43, // 37: hopcopy.v1.PassProgress.listed:type_name -> hopcopy.v1.Volume
 	16, // 38: hopcopy.v1.PassProgress.destinations:type_name -> hopcopy.v1.DestinationTotals
-	44, // 39: hopcopy.v1.PassProgress.failures:type_name -> hopcopy.v1.ObjectFailure
-	45, // 40: hopcopy.v1.PassProgress.verification:type_name -> hopcopy.v1.VerifyScan
-	43, // 41: hopcopy.v1.DestinationTotals.needed:type_name -> hopcopy.v1.Volume
-	43, // 42: hopcopy.v1.DestinationTotals.unchanged:type_name -> hopcopy.v1.Volume
-	43, // 43: hopcopy.v1.DestinationTotals.verified:type_name -> hopcopy.v1.Volume
-	46, // 44: hopcopy.v1.DestinationTotals.omissions:type_name -> hopcopy.v1.Omissions
-	43, // 45: hopcopy.v1.DestinationTotals.reused:type_name -> hopcopy.v1.Volume
-	47, // 46: hopcopy.v1.DestinationTotals.listed_counts:type_name -> hopcopy.v1.ObjectCounts
-	47, // 47: hopcopy.v1.DestinationTotals.counts:type_name -> hopcopy.v1.ObjectCounts
-	33, // 48: hopcopy.v1.DestinationTotals.interrupted_counts:type_name -> hopcopy.v1.DestinationTotals.InterruptedCountsEntry
-	48, // 49: hopcopy.v1.DestinationTotals.written:type_name -> hopcopy.v1.WrittenObjects
-	48, // 50: hopcopy.v1.DestinationTotals.earlier_written:type_name -> hopcopy.v1.WrittenObjects
-	17, // 51: hopcopy.v1.DestinationTotals.finish:type_name -> hopcopy.v1.FinishScan
-	49, // 52: hopcopy.v1.FinishScan.task:type_name -> hopcopy.v1.FinishTask
-	50, // 53: hopcopy.v1.FinishScan.scan:type_name -> hopcopy.v1.Scan
-	38, // 54: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
-	2,  // 55: hopcopy.v1.GatewayRecord.status:type_name -> hopcopy.v1.GatewayStatus
-	20, // 56: hopcopy.v1.GatewayRecord.account:type_name -> hopcopy.v1.Account
-	51, // 57: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
-	52, // 58: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
-	19, // 59: hopcopy.v1.GatewayRecord.ring_position:type_name -> hopcopy.v1.RingPosition
-	53, // 60: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
-	21, // 61: hopcopy.v1.Account.vm_billing:type_name -> hopcopy.v1.VMBilling
-	54, // 62: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
-	55, // 63: hopcopy.v1.WaitRecord.cause:type_name -> hopcopy.v1.WaitCause
-	3,  // 64: hopcopy.v1.WaitRecord.stage:type_name -> hopcopy.v1.WaitStage
-	35, // 65: hopcopy.v1.Mark.job:type_name -> hopcopy.v1.Job
-	36, // 66: hopcopy.v1.Mark.outcome:type_name -> hopcopy.v1.JobState
-	1,  // 67: hopcopy.v1.Mark.stop_cause:type_name -> hopcopy.v1.StopCause
-	34, // 68: hopcopy.v1.Mark.request_spec_hashes:type_name -> hopcopy.v1.Mark.RequestSpecHashesEntry
-	38, // 69: hopcopy.v1.Mark.destination_gateways:type_name -> hopcopy.v1.Peer
-	45, // 70: hopcopy.v1.Mark.verification:type_name -> hopcopy.v1.VerifyScan
-	47, // 71: hopcopy.v1.DestinationTotals.InterruptedCountsEntry.value:type_name -> hopcopy.v1.ObjectCounts
-	72, // [72:72] is the sub-list for method output_type
-	72, // [72:72] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	44, // 39: hopcopy.v1.PassProgress.archives:type_name -> hopcopy.v1.ArchiveVolume
+	45, // 40: hopcopy.v1.PassProgress.failures:type_name -> hopcopy.v1.ObjectFailure
+	46, // 41: hopcopy.v1.PassProgress.verification:type_name -> hopcopy.v1.VerifyScan
+	43, // 42: hopcopy.v1.DestinationTotals.needed:type_name -> hopcopy.v1.Volume
+	43, // 43: hopcopy.v1.DestinationTotals.unchanged:type_name -> hopcopy.v1.Volume
+	43, // 44: hopcopy.v1.DestinationTotals.verified:type_name -> hopcopy.v1.Volume
+	47, // 45: hopcopy.v1.DestinationTotals.omissions:type_name -> hopcopy.v1.Omissions
+	43, // 46: hopcopy.v1.DestinationTotals.reused:type_name -> hopcopy.v1.Volume
+	48, // 47: hopcopy.v1.DestinationTotals.listed_counts:type_name -> hopcopy.v1.ObjectCounts
+	48, // 48: hopcopy.v1.DestinationTotals.counts:type_name -> hopcopy.v1.ObjectCounts
+	33, // 49: hopcopy.v1.DestinationTotals.interrupted_counts:type_name -> hopcopy.v1.DestinationTotals.InterruptedCountsEntry
+	49, // 50: hopcopy.v1.DestinationTotals.written:type_name -> hopcopy.v1.WrittenObjects
+	49, // 51: hopcopy.v1.DestinationTotals.earlier_written:type_name -> hopcopy.v1.WrittenObjects
+	17, // 52: hopcopy.v1.DestinationTotals.finish:type_name -> hopcopy.v1.FinishScan
+	50, // 53: hopcopy.v1.FinishScan.task:type_name -> hopcopy.v1.FinishTask
+	51, // 54: hopcopy.v1.FinishScan.scan:type_name -> hopcopy.v1.Scan
+	38, // 55: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
+	2,  // 56: hopcopy.v1.GatewayRecord.status:type_name -> hopcopy.v1.GatewayStatus
+	20, // 57: hopcopy.v1.GatewayRecord.account:type_name -> hopcopy.v1.Account
+	52, // 58: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
+	53, // 59: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
+	19, // 60: hopcopy.v1.GatewayRecord.ring_position:type_name -> hopcopy.v1.RingPosition
+	54, // 61: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
+	21, // 62: hopcopy.v1.Account.vm_billing:type_name -> hopcopy.v1.VMBilling
+	55, // 63: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
+	56, // 64: hopcopy.v1.WaitRecord.cause:type_name -> hopcopy.v1.WaitCause
+	3,  // 65: hopcopy.v1.WaitRecord.stage:type_name -> hopcopy.v1.WaitStage
+	35, // 66: hopcopy.v1.Mark.job:type_name -> hopcopy.v1.Job
+	36, // 67: hopcopy.v1.Mark.outcome:type_name -> hopcopy.v1.JobState
+	1,  // 68: hopcopy.v1.Mark.stop_cause:type_name -> hopcopy.v1.StopCause
+	34, // 69: hopcopy.v1.Mark.request_spec_hashes:type_name -> hopcopy.v1.Mark.RequestSpecHashesEntry
+	38, // 70: hopcopy.v1.Mark.destination_gateways:type_name -> hopcopy.v1.Peer
+	46, // 71: hopcopy.v1.Mark.verification:type_name -> hopcopy.v1.VerifyScan
+	48, // 72: hopcopy.v1.DestinationTotals.InterruptedCountsEntry.value:type_name -> hopcopy.v1.ObjectCounts
+	73, // [73:73] is the sub-list for method output_type
+	73, // [73:73] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_wire_state_proto_init() }

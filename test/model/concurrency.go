@@ -33,6 +33,7 @@ func (w *world) joinGroup() {
 	}
 	w.hasFailedCleanup = w.hasFailedCleanup || hasFailedCleanup
 	w.buckets.RunLocked(func() {
+		w.buckets.ExpireRestoredCopies()
 		if !w.hasFailedCleanup {
 			w.model.CheckSharedMarkers(jobs)
 		}

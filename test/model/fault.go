@@ -150,6 +150,7 @@ func classifyRequest(request *membucket.Request) (before, after history.Trigger)
 	return [...]history.Trigger{
 		membucket.OperationStat: history.TriggerStat, membucket.OperationList: history.TriggerList,
 		membucket.OperationRead: history.TriggerRead, membucket.OperationUpload: history.TriggerUpload,
+		membucket.OperationRestore: history.TriggerRead,
 	}[request.Operation], ""
 }
 

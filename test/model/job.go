@@ -50,6 +50,9 @@ func buildSpec(copied *history.Copy) *hopcopyv1.JobSpec {
 		},
 	}
 	spec.Selection.Directories = selection.NewDirectories(copied.Directories...)
+	if copied.RestoresArchived {
+		spec.Selection.RestoreTier = hopcopyv1.RestoreTier_RESTORE_TIER_BULK
+	}
 	if copied.PublishesLast {
 		spec.Selection.PublishLast, spec.Selection.CompleteOnly = history.Sentinels, copied.IsCompleteOnly
 	}

@@ -91,7 +91,11 @@ func runHistory(
 		}
 	}
 	w.faults = newFaultInjector(w)
-	w.buckets = &membucket.Service{Intercept: w.faults.interceptRequest, Observe: w.observeChange}
+	w.buckets = &membucket.Service{
+		Intercept:      w.faults.interceptRequest,
+		Observe:        w.observeChange,
+		ObserveRestore: w.observeRestore,
+	}
 	for name, region := range regionsByBucket {
 		w.buckets.AddBucket(name, region, slices.Contains(history.S3Buckets, name))
 	}
@@ -277,6 +281,17 @@ func (w *world) convertObject(object *membucket.Object) *oracle.Object {
 	return &oracle.Object{
 		Value:      oracle.Value{Content: content, Label: object.Attributes[labelAttribute]},
 		Generation: object.Generation, ModTime: object.ModTime, IsArchived: object.IsArchived, IsCorrupt: !isKnown,
+	}
+}
+
+// observeRestore bills a retrieval, which only a job with --restore-archived may request, and only of its source.
+func (w *world) observeRestore(request *membucket.Request, feeUSD float64) {
+	caller := request.Caller.(*cluster.Process)
+	w.cluster.BillFee(caller, feeUSD)
+	w.coverage.addCase("restore")
+	job, path := w.jobsByID[caller.Launch.GetJobId()], request.Bucket.Name+"/"+strings.TrimPrefix(request.Name, dataPrefix)
+	if job != nil && (!job.RestoresArchived || !strings.HasPrefix(path, string(job.Source))) {
+		w.model.AddViolation("unexpected restore", "of %s", path)
 	}
 }
 

@@ -32,6 +32,8 @@ type Object struct {
 	IsSegmentLost bool
 	// PartLossCount is the number of further completions that find all staged parts lost.
 	PartLossCount int
+	// Archive is nil unless the object, which must have one range, needs a restore.
+	Archive *Archive
 
 	// lostRangePass is the last pass in which a range ended without reading the source.
 	lostRangePass uint32

@@ -117,8 +117,11 @@ func (g *Gateway) advanceListing(task *Task) *wire.TaskResult {
 		freeCount -= len(batch.Segments)
 	}
 	start := uint64(l.position)
-	l.position = min(l.position+min(g.computeSegmentsPerStep(), float64(freeCount)), float64(l.end))
-	if uint64(l.position) > start {
+	position := min(l.position+min(g.computeSegmentsPerStep(), float64(freeCount)), float64(l.end))
+	if !g.requestRestores(task, start, uint64(position)) {
+		return nil
+	}
+	if l.position = position; uint64(l.position) > start {
 		g.addBatch(g.buildBatch(task, start))
 	}
 	if int64(l.position) < l.end {
@@ -137,6 +140,7 @@ func (g *Gateway) buildBatch(task *Task, start uint64) *wire.ListBatch {
 	batch := &wire.ListBatch{TaskId: task.Id, Checkpoint: checkpoint}
 	for index := l.indexes.First + start; index < checkpoint.NextIndex; index++ {
 		listed := g.data.listSegment(g.Launch.JobId, index)
+		g.describeArchive(task, listed)
 		batch.Segments = append(batch.Segments, listed)
 		batch.KeyCount += listed.Listed.GetObjects()
 		checkpoint.SegmentCount++

@@ -975,8 +975,10 @@ type Selection struct {
 	// Copy what the source's symbolic links refer to.
 	CopyLinks bool `protobuf:"varint,30,opt,name=copy_links,json=copyLinks,proto3" json:"copy_links,omitempty"`
 	// Leave archived source objects, and their sentinels, to a later job instead of failing them.
-	SkipArchived bool           `protobuf:"varint,31,opt,name=skip_archived,json=skipArchived,proto3" json:"skip_archived,omitempty"`
-	Existing     ExistingPolicy `protobuf:"varint,32,opt,name=existing,proto3,enum=hopcopy.v1.ExistingPolicy" json:"existing,omitempty"`
+	SkipArchived bool `protobuf:"varint,31,opt,name=skip_archived,json=skipArchived,proto3" json:"skip_archived,omitempty"`
+	// If set, archived source objects are restored and copied. This is the only option that writes to a source.
+	RestoreTier RestoreTier    `protobuf:"varint,710,opt,name=restore_tier,json=restoreTier,proto3,enum=hopcopy.v1.RestoreTier" json:"restore_tier,omitempty"`
+	Existing    ExistingPolicy `protobuf:"varint,32,opt,name=existing,proto3,enum=hopcopy.v1.ExistingPolicy" json:"existing,omitempty"`
 	// With delete_removed: every file system of the source directory is mounted. This job and later ones then also delete
 	// the copies whose jobs have no record of their mounts.
 	ConfirmMounts bool `protobuf:"varint,33,opt,name=confirm_mounts,json=confirmMounts,proto3" json:"confirm_mounts,omitempty"`
@@ -1097,6 +1099,13 @@ func (x *Selection) GetSkipArchived() bool {
 		return x.SkipArchived
 	}
 	return false
+}
+
+func (x *Selection) GetRestoreTier() RestoreTier {
+	if x != nil {
+		return x.RestoreTier
+	}
+	return RestoreTier_RESTORE_TIER_UNSPECIFIED
 }
 
 func (x *Selection) GetExisting() ExistingPolicy {
@@ -1552,6 +1561,12 @@ type Job struct {
 	ObjectsFailed     int64           `protobuf:"varint,13,opt,name=objects_failed,json=objectsFailed,proto3" json:"objects_failed,omitempty"`
 	BytesTotal        int64           `protobuf:"varint,14,opt,name=bytes_total,json=bytesTotal,proto3" json:"bytes_total,omitempty"`
 	BytesResent       int64           `protobuf:"varint,15,opt,name=bytes_resent,json=bytesResent,proto3" json:"bytes_resent,omitempty"`
+	// The archived objects that the current pass needs. Those that a job waits for count in no other total.
+	Archives []*ArchiveVolume `protobuf:"bytes,710,rep,name=archives,proto3" json:"archives,omitempty"`
+	// Absent unless Selection.restore_tier is set and a listing has found archived objects.
+	RestorePlan *RestorePlan `protobuf:"bytes,711,opt,name=restore_plan,json=restorePlan,proto3" json:"restore_plan,omitempty"`
+	// The end of the last listing that has requested a restore. Absent unless a restore is awaited.
+	RestoreStartTime *timestamppb.Timestamp `protobuf:"bytes,712,opt,name=restore_start_time,json=restoreStartTime,proto3" json:"restore_start_time,omitempty"`
 	// The plan in force.
 	Plan *Plan `protobuf:"bytes,16,opt,name=plan,proto3" json:"plan,omitempty"`
 	// The plan on which the job was admitted.
@@ -1786,6 +1801,27 @@ func (x *Job) GetBytesResent() int64 {
 		return x.BytesResent
 	}
 	return 0
+}
+
+func (x *Job) GetArchives() []*ArchiveVolume {
+	if x != nil {
+		return x.Archives
+	}
+	return nil
+}
+
+func (x *Job) GetRestorePlan() *RestorePlan {
+	if x != nil {
+		return x.RestorePlan
+	}
+	return nil
+}
+
+func (x *Job) GetRestoreStartTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.RestoreStartTime
+	}
+	return nil
 }
 
 func (x *Job) GetPlan() *Plan {
@@ -4099,7 +4135,7 @@ var File_hopcopy_v1_job_proto protoreflect.FileDescriptor
 const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\n" +
 	"\x14hopcopy/v1/job.proto\x12\n" +
-	"hopcopy.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15hopcopy/v1/wait.proto\"\xae\x03\n" +
+	"hopcopy.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18hopcopy/v1/archive.proto\x1a\x15hopcopy/v1/wait.proto\"\xae\x03\n" +
 	"\bLocation\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1a\n" +
@@ -4175,7 +4211,7 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x14VerificationProgress\x12'\n" +
 	"\x0fobjects_checked\x18\x01 \x01(\x03R\x0eobjectsChecked\x12#\n" +
 	"\rbytes_checked\x18\x02 \x01(\x03R\fbytesChecked\x12!\n" +
-	"\fhas_findings\x18\x03 \x01(\bR\vhasFindings\"\xbc\x05\n" +
+	"\fhas_findings\x18\x03 \x01(\bR\vhasFindings\"\xf9\x05\n" +
 	"\tSelection\x12,\n" +
 	"\x05rules\x18\x01 \x03(\v2\x16.hopcopy.v1.FilterRuleR\x05rules\x126\n" +
 	"\tfile_list\x18\x02 \x01(\v2\x19.hopcopy.v1.ListReferenceR\bfileList\x12>\n" +
@@ -4188,7 +4224,8 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x0fmin_age_seconds\x18\x16 \x01(\x01R\rminAgeSeconds\x12\x1d\n" +
 	"\n" +
 	"copy_links\x18\x1e \x01(\bR\tcopyLinks\x12#\n" +
-	"\rskip_archived\x18\x1f \x01(\bR\fskipArchived\x126\n" +
+	"\rskip_archived\x18\x1f \x01(\bR\fskipArchived\x12;\n" +
+	"\frestore_tier\x18\xc6\x05 \x01(\x0e2\x17.hopcopy.v1.RestoreTierR\vrestoreTier\x126\n" +
 	"\bexisting\x18  \x01(\x0e2\x1a.hopcopy.v1.ExistingPolicyR\bexisting\x12%\n" +
 	"\x0econfirm_mounts\x18! \x01(\bR\rconfirmMounts\x12$\n" +
 	"\rcomplete_only\x18\xd8\x04 \x01(\bR\fcompleteOnly\x12.\n" +
@@ -4217,7 +4254,7 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\aseconds\x18\x02 \x01(\x01R\aseconds\"H\n" +
 	"\x0fLinkMeasurement\x12\x1e\n" +
 	"\vgbps_per_vm\x18\x01 \x01(\x01R\tgbpsPerVm\x12\x15\n" +
-	"\x06rtt_ms\x18\x02 \x01(\x01R\x05rttMs\"\xab\x13\n" +
+	"\x06rtt_ms\x18\x02 \x01(\x01R\x05rttMs\"\xeb\x14\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
 	"\x04spec\x18\x02 \x01(\v2\x13.hopcopy.v1.JobSpecR\x04spec\x12*\n" +
@@ -4243,7 +4280,10 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x0eobjects_failed\x18\r \x01(\x03R\robjectsFailed\x12\x1f\n" +
 	"\vbytes_total\x18\x0e \x01(\x03R\n" +
 	"bytesTotal\x12!\n" +
-	"\fbytes_resent\x18\x0f \x01(\x03R\vbytesResent\x12$\n" +
+	"\fbytes_resent\x18\x0f \x01(\x03R\vbytesResent\x126\n" +
+	"\barchives\x18\xc6\x05 \x03(\v2\x19.hopcopy.v1.ArchiveVolumeR\barchives\x12;\n" +
+	"\frestore_plan\x18\xc7\x05 \x01(\v2\x17.hopcopy.v1.RestorePlanR\vrestorePlan\x12I\n" +
+	"\x12restore_start_time\x18\xc8\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x10restoreStartTime\x12$\n" +
 	"\x04plan\x18\x10 \x01(\v2\x10.hopcopy.v1.PlanR\x04plan\x125\n" +
 	"\radmitted_plan\x18\x11 \x01(\v2\x10.hopcopy.v1.PlanR\fadmittedPlan\x12C\n" +
 	"\fdestinations\x18\x12 \x03(\v2\x1f.hopcopy.v1.DestinationProgressR\fdestinations\x125\n" +
@@ -4572,8 +4612,11 @@ var file_hopcopy_v1_job_proto_goTypes = []any{
 	nil,                               // 51: hopcopy.v1.Plan.VmTypesEntry
 	nil,                               // 52: hopcopy.v1.ListJobsRequest.LabelsEntry
 	nil,                               // 53: hopcopy.v1.WatchState.DeliveredMasksEntry
-	(*timestamppb.Timestamp)(nil),     // 54: google.protobuf.Timestamp
-	(*Wait)(nil),                      // 55: hopcopy.v1.Wait
+	(RestoreTier)(0),                  // 54: hopcopy.v1.RestoreTier
+	(*timestamppb.Timestamp)(nil),     // 55: google.protobuf.Timestamp
+	(*ArchiveVolume)(nil),             // 56: hopcopy.v1.ArchiveVolume
+	(*RestorePlan)(nil),               // 57: hopcopy.v1.RestorePlan
+	(*Wait)(nil),                      // 58: hopcopy.v1.Wait
 }
 var file_hopcopy_v1_job_proto_depIdxs = []int32{
 	3,  // 0: hopcopy.v1.Location.options:type_name -> hopcopy.v1.BucketOptions
@@ -4589,76 +4632,80 @@ var file_hopcopy_v1_job_proto_depIdxs = []int32{
 	12, // 10: hopcopy.v1.Selection.rules:type_name -> hopcopy.v1.FilterRule
 	13, // 11: hopcopy.v1.Selection.file_list:type_name -> hopcopy.v1.ListReference
 	13, // 12: hopcopy.v1.Selection.checksum_list:type_name -> hopcopy.v1.ListReference
-	0,  // 13: hopcopy.v1.Selection.existing:type_name -> hopcopy.v1.ExistingPolicy
-	13, // 14: hopcopy.v1.ListPiece.list:type_name -> hopcopy.v1.ListReference
-	6,  // 15: hopcopy.v1.Job.spec:type_name -> hopcopy.v1.JobSpec
-	1,  // 16: hopcopy.v1.Job.state:type_name -> hopcopy.v1.JobState
-	54, // 17: hopcopy.v1.Job.submit_time:type_name -> google.protobuf.Timestamp
-	54, // 18: hopcopy.v1.Job.wait_end_time:type_name -> google.protobuf.Timestamp
-	8,  // 19: hopcopy.v1.Job.uncounted_segments:type_name -> hopcopy.v1.SegmentRange
-	27, // 20: hopcopy.v1.Job.plan:type_name -> hopcopy.v1.Plan
-	27, // 21: hopcopy.v1.Job.admitted_plan:type_name -> hopcopy.v1.Plan
-	22, // 22: hopcopy.v1.Job.destinations:type_name -> hopcopy.v1.DestinationProgress
-	26, // 23: hopcopy.v1.Job.failures:type_name -> hopcopy.v1.ObjectFailure
-	30, // 24: hopcopy.v1.Job.bill:type_name -> hopcopy.v1.Bill
-	33, // 25: hopcopy.v1.Job.events:type_name -> hopcopy.v1.Event
-	17, // 26: hopcopy.v1.Job.measurement:type_name -> hopcopy.v1.LinkMeasurement
-	9,  // 27: hopcopy.v1.Job.verification:type_name -> hopcopy.v1.VerificationProgress
-	11, // 28: hopcopy.v1.Job.selection_report:type_name -> hopcopy.v1.SelectionReport
-	20, // 29: hopcopy.v1.Job.content_sample:type_name -> hopcopy.v1.ContentSample
-	19, // 30: hopcopy.v1.Job.diagnosis:type_name -> hopcopy.v1.Diagnosis
-	55, // 31: hopcopy.v1.Job.wait:type_name -> hopcopy.v1.Wait
-	47, // 32: hopcopy.v1.Job.monthly_spent_nanodollars:type_name -> hopcopy.v1.Job.MonthlySpentNanodollarsEntry
-	48, // 33: hopcopy.v1.Job.monthly_carried_nanodollars:type_name -> hopcopy.v1.Job.MonthlyCarriedNanodollarsEntry
-	21, // 34: hopcopy.v1.ContentSample.classes:type_name -> hopcopy.v1.ContentClass
-	25, // 35: hopcopy.v1.DestinationProgress.omissions:type_name -> hopcopy.v1.Omissions
-	23, // 36: hopcopy.v1.DestinationProgress.written:type_name -> hopcopy.v1.WrittenObjects
-	24, // 37: hopcopy.v1.DestinationProgress.counts:type_name -> hopcopy.v1.ObjectCounts
-	49, // 38: hopcopy.v1.ObjectCounts.kept:type_name -> hopcopy.v1.ObjectCounts.KeptEntry
-	26, // 39: hopcopy.v1.ObjectCounts.kept_excluded_keys:type_name -> hopcopy.v1.ObjectFailure
-	50, // 40: hopcopy.v1.Plan.vms:type_name -> hopcopy.v1.Plan.VmsEntry
-	28, // 41: hopcopy.v1.Plan.routes:type_name -> hopcopy.v1.Route
-	51, // 42: hopcopy.v1.Plan.vm_types:type_name -> hopcopy.v1.Plan.VmTypesEntry
-	29, // 43: hopcopy.v1.Route.links:type_name -> hopcopy.v1.Link
-	31, // 44: hopcopy.v1.Bill.links:type_name -> hopcopy.v1.LinkCharge
-	32, // 45: hopcopy.v1.Bill.vms:type_name -> hopcopy.v1.VMCharge
-	29, // 46: hopcopy.v1.LinkCharge.link:type_name -> hopcopy.v1.Link
-	54, // 47: hopcopy.v1.Event.time:type_name -> google.protobuf.Timestamp
-	6,  // 48: hopcopy.v1.SubmitJobRequest.spec:type_name -> hopcopy.v1.JobSpec
-	1,  // 49: hopcopy.v1.ListJobsRequest.states:type_name -> hopcopy.v1.JobState
-	54, // 50: hopcopy.v1.ListJobsRequest.since:type_name -> google.protobuf.Timestamp
-	52, // 51: hopcopy.v1.ListJobsRequest.labels:type_name -> hopcopy.v1.ListJobsRequest.LabelsEntry
-	18, // 52: hopcopy.v1.ListJobsResponse.jobs:type_name -> hopcopy.v1.Job
-	18, // 53: hopcopy.v1.ListJobsResponse.probes:type_name -> hopcopy.v1.Job
-	6,  // 54: hopcopy.v1.GetWatchStateRequest.spec:type_name -> hopcopy.v1.JobSpec
-	53, // 55: hopcopy.v1.WatchState.delivered_masks:type_name -> hopcopy.v1.WatchState.DeliveredMasksEntry
-	18, // 56: hopcopy.v1.WatchState.unfinished_jobs:type_name -> hopcopy.v1.Job
-	45, // 57: hopcopy.v1.Cluster.nodes:type_name -> hopcopy.v1.Node
-	34, // 58: hopcopy.v1.JobService.SubmitJob:input_type -> hopcopy.v1.SubmitJobRequest
-	14, // 59: hopcopy.v1.JobService.UploadListPiece:input_type -> hopcopy.v1.ListPiece
-	36, // 60: hopcopy.v1.JobService.GetJob:input_type -> hopcopy.v1.GetJobRequest
-	39, // 61: hopcopy.v1.JobService.ListJobs:input_type -> hopcopy.v1.ListJobsRequest
-	35, // 62: hopcopy.v1.JobService.PauseJob:input_type -> hopcopy.v1.JobReference
-	37, // 63: hopcopy.v1.JobService.ResumeJob:input_type -> hopcopy.v1.ResumeJobRequest
-	35, // 64: hopcopy.v1.JobService.CancelJob:input_type -> hopcopy.v1.JobReference
-	38, // 65: hopcopy.v1.JobService.RecordRequiredCost:input_type -> hopcopy.v1.RecordRequiredCostRequest
-	41, // 66: hopcopy.v1.JobService.GetWatchState:input_type -> hopcopy.v1.GetWatchStateRequest
-	43, // 67: hopcopy.v1.JobService.GetCluster:input_type -> hopcopy.v1.GetClusterRequest
-	18, // 68: hopcopy.v1.JobService.SubmitJob:output_type -> hopcopy.v1.Job
-	15, // 69: hopcopy.v1.JobService.UploadListPiece:output_type -> hopcopy.v1.UploadListPieceResponse
-	18, // 70: hopcopy.v1.JobService.GetJob:output_type -> hopcopy.v1.Job
-	40, // 71: hopcopy.v1.JobService.ListJobs:output_type -> hopcopy.v1.ListJobsResponse
-	18, // 72: hopcopy.v1.JobService.PauseJob:output_type -> hopcopy.v1.Job
-	18, // 73: hopcopy.v1.JobService.ResumeJob:output_type -> hopcopy.v1.Job
-	18, // 74: hopcopy.v1.JobService.CancelJob:output_type -> hopcopy.v1.Job
-	18, // 75: hopcopy.v1.JobService.RecordRequiredCost:output_type -> hopcopy.v1.Job
-	42, // 76: hopcopy.v1.JobService.GetWatchState:output_type -> hopcopy.v1.WatchState
-	44, // 77: hopcopy.v1.JobService.GetCluster:output_type -> hopcopy.v1.Cluster
-	68, // [68:78] is the sub-list for method output_type
-	58, // [58:68] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	54, // 13: hopcopy.v1.Selection.restore_tier:type_name -> hopcopy.v1.RestoreTier
+	0,  // 14: hopcopy.v1.Selection.existing:type_name -> hopcopy.v1.ExistingPolicy
+	13, // 15: hopcopy.v1.ListPiece.list:type_name -> hopcopy.v1.ListReference
+	6,  // 16: hopcopy.v1.Job.spec:type_name -> hopcopy.v1.JobSpec
+	1,  // 17: hopcopy.v1.Job.state:type_name -> hopcopy.v1.JobState
+	55, // 18: hopcopy.v1.Job.submit_time:type_name -> google.protobuf.Timestamp
+	55, // 19: hopcopy.v1.Job.wait_end_time:type_name -> google.protobuf.Timestamp
+	8,  // 20: hopcopy.v1.Job.uncounted_segments:type_name -> hopcopy.v1.SegmentRange
+	56, // 21: hopcopy.v1.Job.archives:type_name -> hopcopy.v1.ArchiveVolume
+	57, // 22: hopcopy.v1.Job.restore_plan:type_name -> hopcopy.v1.RestorePlan
+	55, // 23: hopcopy.v1.Job.restore_start_time:type_name -> google.protobuf.Timestamp
+	27, // 24: hopcopy.v1.Job.plan:type_name -> hopcopy.v1.Plan
+	27, // 25: hopcopy.v1.Job.admitted_plan:type_name -> hopcopy.v1.Plan
+	22, // 26: hopcopy.v1.Job.destinations:type_name -> hopcopy.v1.DestinationProgress
+	26, // 27: hopcopy.v1.Job.failures:type_name -> hopcopy.v1.ObjectFailure
+	30, // 28: hopcopy.v1.Job.bill:type_name -> hopcopy.v1.Bill
+	33, // 29: hopcopy.v1.Job.events:type_name -> hopcopy.v1.Event
+	17, // 30: hopcopy.v1.Job.measurement:type_name -> hopcopy.v1.LinkMeasurement
+	9,  // 31: hopcopy.v1.Job.verification:type_name -> hopcopy.v1.VerificationProgress
+	11, // 32: hopcopy.v1.Job.selection_report:type_name -> hopcopy.v1.SelectionReport
+	20, // 33: hopcopy.v1.Job.content_sample:type_name -> hopcopy.v1.ContentSample
+	19, // 34: hopcopy.v1.Job.diagnosis:type_name -> hopcopy.v1.Diagnosis
+	58, // 35: hopcopy.v1.Job.wait:type_name -> hopcopy.v1.Wait
+	47, // 36: hopcopy.v1.Job.monthly_spent_nanodollars:type_name -> hopcopy.v1.Job.MonthlySpentNanodollarsEntry
+	48, // 37: hopcopy.v1.Job.monthly_carried_nanodollars:type_name -> hopcopy.v1.Job.MonthlyCarriedNanodollarsEntry
+	21, // 38: hopcopy.v1.ContentSample.classes:type_name -> hopcopy.v1.ContentClass
+	25, // 39: hopcopy.v1.DestinationProgress.omissions:type_name -> hopcopy.v1.Omissions
+	23, // 40: hopcopy.v1.DestinationProgress.written:type_name -> hopcopy.v1.WrittenObjects
+	24, // 41: hopcopy.v1.DestinationProgress.counts:type_name -> hopcopy.v1.ObjectCounts
+	49, // 42: hopcopy.v1.ObjectCounts.kept:type_name -> hopcopy.v1.ObjectCounts.KeptEntry
+	26, // 43: hopcopy.v1.ObjectCounts.kept_excluded_keys:type_name -> hopcopy.v1.ObjectFailure
+	50, // 44: hopcopy.v1.Plan.vms:type_name -> hopcopy.v1.Plan.VmsEntry
+	28, // 45: hopcopy.v1.Plan.routes:type_name -> hopcopy.v1.Route
+	51, // 46: hopcopy.v1.Plan.vm_types:type_name -> hopcopy.v1.Plan.VmTypesEntry
+	29, // 47: hopcopy.v1.Route.links:type_name -> hopcopy.v1.Link
+	31, // 48: hopcopy.v1.Bill.links:type_name -> hopcopy.v1.LinkCharge
+	32, // 49: hopcopy.v1.Bill.vms:type_name -> hopcopy.v1.VMCharge
+	29, // 50: hopcopy.v1.LinkCharge.link:type_name -> hopcopy.v1.Link
+	55, // 51: hopcopy.v1.Event.time:type_name -> google.protobuf.Timestamp
+	6,  // 52: hopcopy.v1.SubmitJobRequest.spec:type_name -> hopcopy.v1.JobSpec
+	1,  // 53: hopcopy.v1.ListJobsRequest.states:type_name -> hopcopy.v1.JobState
+	55, // 54: hopcopy.v1.ListJobsRequest.since:type_name -> google.protobuf.Timestamp
+	52, // 55: hopcopy.v1.ListJobsRequest.labels:type_name -> hopcopy.v1.ListJobsRequest.LabelsEntry
+	18, // 56: hopcopy.v1.ListJobsResponse.jobs:type_name -> hopcopy.v1.Job
+	18, // 57: hopcopy.v1.ListJobsResponse.probes:type_name -> hopcopy.v1.Job
+	6,  // 58: hopcopy.v1.GetWatchStateRequest.spec:type_name -> hopcopy.v1.JobSpec
+	53, // 59: hopcopy.v1.WatchState.delivered_masks:type_name -> hopcopy.v1.WatchState.DeliveredMasksEntry
+	18, // 60: hopcopy.v1.WatchState.unfinished_jobs:type_name -> hopcopy.v1.Job
+	45, // 61: hopcopy.v1.Cluster.nodes:type_name -> hopcopy.v1.Node
+	34, // 62: hopcopy.v1.JobService.SubmitJob:input_type -> hopcopy.v1.SubmitJobRequest
+	14, // 63: hopcopy.v1.JobService.UploadListPiece:input_type -> hopcopy.v1.ListPiece
+	36, // 64: hopcopy.v1.JobService.GetJob:input_type -> hopcopy.v1.GetJobRequest
+	39, // 65: hopcopy.v1.JobService.ListJobs:input_type -> hopcopy.v1.ListJobsRequest
+	35, // 66: hopcopy.v1.JobService.PauseJob:input_type -> hopcopy.v1.JobReference
+	37, // 67: hopcopy.v1.JobService.ResumeJob:input_type -> hopcopy.v1.ResumeJobRequest
+	35, // 68: hopcopy.v1.JobService.CancelJob:input_type -> hopcopy.v1.JobReference
+	38, // 69: hopcopy.v1.JobService.RecordRequiredCost:input_type -> hopcopy.v1.RecordRequiredCostRequest
+	41, // 70: hopcopy.v1.JobService.GetWatchState:input_type -> hopcopy.v1.GetWatchStateRequest
+	43, // 71: hopcopy.v1.JobService.GetCluster:input_type -> hopcopy.v1.GetClusterRequest
+	18, // 72: hopcopy.v1.JobService.SubmitJob:output_type -> hopcopy.v1.Job
+	15, // 73: hopcopy.v1.JobService.UploadListPiece:output_type -> hopcopy.v1.UploadListPieceResponse
+	18, // 74: hopcopy.v1.JobService.GetJob:output_type -> hopcopy.v1.Job
+	40, // 75: hopcopy.v1.JobService.ListJobs:output_type -> hopcopy.v1.ListJobsResponse
+	18, // 76: hopcopy.v1.JobService.PauseJob:output_type -> hopcopy.v1.Job
+	18, // 77: hopcopy.v1.JobService.ResumeJob:output_type -> hopcopy.v1.Job
+	18, // 78: hopcopy.v1.JobService.CancelJob:output_type -> hopcopy.v1.Job
+	18, // 79: hopcopy.v1.JobService.RecordRequiredCost:output_type -> hopcopy.v1.Job
+	42, // 80: hopcopy.v1.JobService.GetWatchState:output_type -> hopcopy.v1.WatchState
+	44, // 81: hopcopy.v1.JobService.GetCluster:output_type -> hopcopy.v1.Cluster
+	72, // [72:82] is the sub-list for method output_type
+	62, // [62:72] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_hopcopy_v1_job_proto_init() }
@@ -4666,6 +4713,7 @@ func file_hopcopy_v1_job_proto_init() {
 	if File_hopcopy_v1_job_proto != nil {
 		return
 	}
+	file_hopcopy_v1_archive_proto_init()
 	file_hopcopy_v1_wait_proto_init()
 	file_hopcopy_v1_job_proto_msgTypes[4].OneofWrappers = []any{}
 	file_hopcopy_v1_job_proto_msgTypes[17].OneofWrappers = []any{}

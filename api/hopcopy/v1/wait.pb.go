@@ -37,6 +37,8 @@ const (
 	WaitCause_WAIT_CAUSE_OTHER_JOBS WaitCause = 5
 	// Tasks hang or are interrupted, and nothing shows why.
 	WaitCause_WAIT_CAUSE_STALL WaitCause = 6
+	// The source's provider restores archived objects.
+	WaitCause_WAIT_CAUSE_RESTORE WaitCause = 7
 )
 
 // Enum value maps for WaitCause.
@@ -49,6 +51,7 @@ var (
 		4: "WAIT_CAUSE_NETWORK",
 		5: "WAIT_CAUSE_OTHER_JOBS",
 		6: "WAIT_CAUSE_STALL",
+		7: "WAIT_CAUSE_RESTORE",
 	}
 	WaitCause_value = map[string]int32{
 		"WAIT_CAUSE_UNSPECIFIED": 0,
@@ -58,6 +61,7 @@ var (
 		"WAIT_CAUSE_NETWORK":     4,
 		"WAIT_CAUSE_OTHER_JOBS":  5,
 		"WAIT_CAUSE_STALL":       6,
+		"WAIT_CAUSE_RESTORE":     7,
 	}
 )
 
@@ -191,7 +195,7 @@ const file_hopcopy_v1_wait_proto_rawDesc = "" +
 	"start_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x129\n" +
 	"\n" +
 	"pause_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\tpauseTime\x12B\n" +
-	"\x0fnext_probe_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\rnextProbeTime*\xb5\x01\n" +
+	"\x0fnext_probe_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\rnextProbeTime*\xcd\x01\n" +
 	"\tWaitCause\x12\x1a\n" +
 	"\x16WAIT_CAUSE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10WAIT_CAUSE_STORE\x10\x01\x12\x19\n" +
@@ -199,7 +203,8 @@ const file_hopcopy_v1_wait_proto_rawDesc = "" +
 	"\x0eWAIT_CAUSE_VMS\x10\x03\x12\x16\n" +
 	"\x12WAIT_CAUSE_NETWORK\x10\x04\x12\x19\n" +
 	"\x15WAIT_CAUSE_OTHER_JOBS\x10\x05\x12\x14\n" +
-	"\x10WAIT_CAUSE_STALL\x10\x06B5Z3github.com/hopcopy/hopcopy/api/hopcopy/v1;hopcopyv1b\x06proto3"
+	"\x10WAIT_CAUSE_STALL\x10\x06\x12\x16\n" +
+	"\x12WAIT_CAUSE_RESTORE\x10\aB5Z3github.com/hopcopy/hopcopy/api/hopcopy/v1;hopcopyv1b\x06proto3"
 
 var (
 	file_hopcopy_v1_wait_proto_rawDescOnce sync.Once

@@ -41,6 +41,7 @@ type JobDocument struct {
 	Failures         []failureDocument     `json:"failures,omitempty"`
 	Warnings         []string              `json:"warnings,omitempty"`
 	Events           []eventDocument       `json:"events,omitempty"`
+	Archives         *archivesDocument     `json:"archives,omitempty"`
 	Content          *contentDocument      `json:"content_sample,omitempty"`
 	Verification     *verificationDocument `json:"verification,omitempty"`
 	*selectionDocument
@@ -118,6 +119,7 @@ func BuildJobDocument(job *hopcopyv1.Job) JobDocument {
 	if progress := job.GetVerification(); progress != nil {
 		document.Verification = &verificationDocument{progress.GetObjectsChecked(), progress.GetBytesChecked()}
 	}
+	document.Archives = buildArchivesDocument(job)
 	document.Content = buildContentDocument(job.GetContentSample())
 	document.diagnosisDocument = buildDiagnosisDocument(job.GetDiagnosis())
 	document.selectionDocument = buildSelectionDocument(job)
@@ -180,6 +182,7 @@ func PrintJobSummary(output io.Writer, job *hopcopyv1.Job) {
 			FormatObjectCount(progress.GetObjectsChecked()), units.Bytes(progress.GetBytesChecked()))
 	}
 	printSelectionReport(output, job)
+	printArchives(output, job)
 	shares := job.DivideCost(job.GetSpentNanodollars())
 	for index, progress := range job.GetDestinations() {
 		fmt.Fprintf(output, "Destination\t%s: lacked %s (%v); %d verified (%v)\n",

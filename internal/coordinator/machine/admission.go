@@ -39,6 +39,10 @@ func (m *Machine) HandlePlanResult(result PlanResult) {
 		c.planner.DiscardRequest()
 		return
 	}
+	if raiseRestoreDays(j, result) {
+		c.planner.DiscardRequest()
+		return
+	}
 	previous := c.planner.Target()
 	change, cause := c.planner.Apply(result)
 	j.storage.AddChanges(storage.ControlRecord)
@@ -175,6 +179,10 @@ func admitJob(j *job, admitted *quote.Quote, safeCap units.Money) {
 		j.AddEvent("cap_tight", "the cap is within %.0f%% of the cheapest plan, so slower links can pause the job",
 			100*quote.DriftFraction)
 	}
+	needsRestores := isQuotingRestores(j)
+	if needsRestores {
+		admitRestores(j, admitted)
+	}
 	if j.getSpec().DryRun {
 		j.end(stateDone, causeOther, "dry run: nothing was copied")
 		return
@@ -185,6 +193,10 @@ func admitJob(j *job, admitted *quote.Quote, safeCap units.Money) {
 		}
 	}
 	record.IsAdmitted = true
+	if needsRestores {
+		startRestoringPass(j)
+		return
+	}
 	j.setPhase(phaseCopy)
 	j.controller.refreshEstimates(admitted.TransferTime)
 }

@@ -36,6 +36,9 @@ func applySample(j *job, sample *wire.StoreSample) {
 }
 
 func requestForecast(j *job, described replan.Job, maxDemand *wire.Demand) {
+	if j.getSpec().GetSelection().RestoresArchives() { // Its fleet might wait for days.
+		return
+	}
 	request := j.controller.forecast.Request(j.id, j.controller.buildSnapshot(), described, maxDemand)
 	j.cluster.output.PlanRequests = append(j.cluster.output.PlanRequests, request)
 }

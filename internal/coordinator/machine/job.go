@@ -86,6 +86,8 @@ type job struct {
 	markedBootCount int
 	// isStopOverdue is set once this term has reported that the work store does not record the job's stop.
 	isStopOverdue bool
+	// restoreDays is the longest lifetime of a restored copy that a plan of this term has needed.
+	restoreDays int
 	// isPricingRefusal is set once a first admission with uncompared copies has found no plan in this term.
 	isPricingRefusal bool
 }

@@ -30,8 +30,12 @@ func (j *job) checkCompletion() {
 	}
 	j.pass.CheckReceipts()
 	switch {
+	case j.progress.Pass.HasAwaitedRestores:
+		startRestoringPass(j)
 	case j.pass.NeedsRepeat():
 		j.repeatPass()
+	case j.pass.AwaitsRestores():
+		awaitRestores(j)
 	case j.progress.Pass.FailedObjects > 0:
 		// A pass that ends with its listing has just compared every object.
 		if j.record.Phase == phaseList || j.finisher.CheckFailedPass() {

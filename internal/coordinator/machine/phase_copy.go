@@ -18,7 +18,7 @@ func (j *job) advanceCopy() {
 	j.checkCompletion()
 	j.controller.separation.FinishServed()
 	j.controller.updateSeparation()
-	if j.record.Phase != phaseCopy {
+	if j.record.Phase != phaseCopy || j.outages.IsDormant() {
 		return
 	}
 	j.controller.runLoop()

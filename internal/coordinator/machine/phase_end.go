@@ -84,7 +84,11 @@ func (j *job) advanceFinish() {
 	// A destination may find receipts missing while the job is being completed.
 	isRepeating := record.Outcome == stateDone && j.pass.NeedsRepeat()
 	if record.FinishedMask == j.getSpec().ComputeFullMask() {
-		j.setPhase(phaseRelease)
+		if hasRestoredCopies(j) {
+			deleteRestoredCopies(j)
+		} else {
+			j.setPhase(phaseRelease)
+		}
 		return
 	}
 	if isRepeating && !j.dispatcher.HasTasks() {

@@ -73,6 +73,7 @@ func describeJob(j *job) replan.Job {
 	if j.pass.NeedsRepeat() {
 		described.Reserve += describeRestart(j).EstimateListingCost() + units.Money(j.record.UnlistedCost)
 	}
+	addRestores(j, &described)
 	if j.controller.estimator.HasMeasuredOverhead() {
 		applyMeasuredOverhead(j, content, &described)
 	}

@@ -31,6 +31,9 @@ func (o taskOwner) CompleteTask(task *wire.Task, result *wire.TaskResult) {
 	case *wire.Task_Verify:
 		recordAnswers(o.job)
 		applyVerifyResult(o.job, task, result)
+	case *wire.Task_DeleteRestoredCopies:
+		o.progress.Pass.AreRestoredCopiesDeleted = true
+		o.markRecordChanged()
 	case *wire.Task_Finish:
 		o.finisher.ApplyFinishedTask(kind.Finish)
 		if result.HasFreedName && o.progress.Pass.HasDeletions {
@@ -55,9 +58,10 @@ func (o taskOwner) sealListing(result *wire.TaskResult) {
 	record := o.record
 	recordAnswers(o.job)
 	o.pass.SealListing(result, o.ledger.Settled())
+	sealRestores(o.job)
 	switch {
 	case record.Phase != phaseList:
-	case record.IsAdmitted && o.progress.PreviousPass != nil && record.Separation == nil &&
+	case record.IsAdmitted && o.progress.PreviousPass != nil && record.Separation == nil && !o.pass.AwaitsRestores() &&
 		o.dispatcher.Queue.IsFinished(segments.AllSentinels):
 		o.checkCompletion() // Nothing changed while the job was stopped, so it needs no plan.
 	default:
@@ -88,6 +92,13 @@ func (o taskOwner) RecordDifference(key []byte) {
 	o.markRecordChanged()
 	o.AddEvent("copy_differs", "%q differs from its copy or its listed checksum, so another listing follows", key)
 	o.pass.MarkStale()
+}
+
+// RecordArchivedObject makes a job that restores list again, because a restored copy may have expired.
+func (o taskOwner) RecordArchivedObject() {
+	if o.getSpec().GetSelection().RestoresArchives() {
+		o.pass.MarkStaleAgain()
+	}
 }
 
 func (o taskOwner) IsolateFailure(result *wire.TaskResult) bool {

@@ -61,9 +61,12 @@ type tieredEntry struct {
 	archivedDecisions []decision.Decision
 }
 
-// needsTiers is false if the read of an archived object would have the same result, because each tier costs a request.
-func (c *Config) needsTiers() bool {
-	return c.ArchiveInspector != nil && (c.options.SkipsArchived || c.IsDryRun)
+// needsTier is false if the read of an archived object would have the same result, because each tier costs a request.
+// One precedes each restore, because a listing may not show a restored copy.
+func (c *Config) needsTier(entry *manifest.Entry) bool {
+	return c.ArchiveInspector != nil &&
+		(entry.Archive == store.ArchiveUnknown && (c.options.SkipsArchived || c.IsDryRun) ||
+			c.Restores != nil && entry.Class == store.ClassOffline && !entry.IsRestoring)
 }
 
 // resolveTiers inspects the objects that the job may read, and gives the archived ones their decisions.

@@ -167,7 +167,8 @@ func (m *rangeMatcher) matchEntries(ctx context.Context, matched *keyRange) erro
 		source := computeFingerprint(m.Salt, &entry.Object, entry.Version)
 		state := m.classifySource(entry)
 		var archivedDecisions []decision.Decision
-		if entry.Archive == store.ArchiveUnknown && state == decision.SourcePresent && m.needsTiers() {
+		if state != decision.SourceRecent && m.needsTier(entry) {
+			state = decision.SourcePresent
 			archivedDecisions = slices.Clone(entry.Decisions)
 			tiered = append(tiered, tieredEntry{entry, archivedDecisions})
 		}

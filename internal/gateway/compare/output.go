@@ -43,7 +43,9 @@ func (c *Config) storeSegments(ctx context.Context, fill func(context.Context, *
 			return emit(output)
 		})
 		segmenter.AllocateEntries, segmenter.OtherWork = buffers.TakeBuffer, c.OtherWork
-		segmenter.SetOptions(c.options)
+		options := c.options
+		options.SkipsArchived = options.SkipsArchived && !c.isQuotingRestores()
+		segmenter.SetOptions(options)
 		if err := segmenter.RestoreCheckpoint(c.Checkpoint); err != nil {
 			return err
 		}

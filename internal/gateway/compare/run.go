@@ -93,6 +93,8 @@ type Config struct {
 	// ArchiveInspector and PrefixProber are those of Source. They may be nil.
 	ArchiveInspector store.ArchiveInspector
 	PrefixProber     store.PrefixProber
+	// Restores is nil unless the listing requests restores.
+	Restores *Restores
 	// Salt seeds the fingerprints. Zero selects a random one.
 	// A destination may answer from its previous scan with the same salt.
 	Salt uint64
@@ -134,6 +136,7 @@ func (c *Config) ApplySelection(spec *hopcopyv1.JobSpec) error {
 		return strings.HasSuffix(key, "/"+receipt.MarkerPath) || matcher.IsPublishedLast(key)
 	}
 	c.options = decision.NewOptions(selected)
+	c.options.SkipsArchived = c.options.SkipsArchived || selected.RestoresArchives()
 	if seconds := selected.GetMinAgeSeconds(); seconds > 0 {
 		c.DeferAfter = time.Now().Add(-time.Duration(seconds * float64(time.Second)))
 	}
@@ -165,6 +168,7 @@ func Run(ctx context.Context, config Config) (final *wire.ListCheckpoint, err er
 	}
 	reconciler := NewReconciler(config.spec, config.Source, config.Work, config.Destinations, config.Layout,
 		config.HashMemory)
+	reconciler.options.SkipsArchived = config.options.SkipsArchived
 	matched := config.refuseLinksIntoDestinations(config.matchInventories(batches))
 	ranges := pipeline.Map(matched, config.scaleWindow(maxPendingRangeCount),
 		func(ctx context.Context, matched *keyRange) (_ *keyRange, err error) {
@@ -176,6 +180,9 @@ func Run(ctx context.Context, config Config) (final *wire.ListCheckpoint, err er
 			}
 			if err == nil && config.CheckEntries != nil {
 				err = config.CheckEntries(ctx, matched.entries)
+			}
+			if err == nil {
+				err = config.restoreEntries(ctx, matched.entries)
 			}
 			return matched, err
 		})

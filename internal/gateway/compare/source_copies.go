@@ -35,10 +35,14 @@ type bucketCopies struct {
 
 // observeKey receives each key of the listing.
 func (b *bucketCopies) observeKey(key string) {
-	if directory, _, isMetadata := strings.Cut(key, "/"+store.MetadataDirectory+"/"); isMetadata {
+	directory, name, isMetadata := strings.Cut(key, "/"+store.MetadataDirectory+"/")
+	if isMetadata && !isRestoredCopy(name) {
 		b.prefixes.LoadOrStore(directory+"/", nil)
 	}
 }
+
+// isRestoredCopy reports whether the metadata file with name belongs to a source. Any file of a destination precedes it.
+func isRestoredCopy(name string) bool { return strings.HasPrefix(name, store.RestoredCopyPrefix) }
 
 // findBucketCopyAtRoot looks at the source's root and the prefixes above it.
 func (c *Config) findBucketCopyAtRoot(ctx context.Context) (bool, error) {
@@ -80,8 +84,8 @@ func isDestinationRoot(ctx context.Context, root store.Metadata) (bool, error) {
 }
 
 func hasMetadataFiles(ctx context.Context, root store.Metadata, directory string) (bool, error) {
-	for _, err := range root.ListMetadata(ctx, directory) {
-		return err == nil, err
+	for name, err := range root.ListMetadata(ctx, directory) {
+		return err == nil && !isRestoredCopy(name), err
 	}
 	return false, nil
 }
@@ -162,7 +166,8 @@ func (c *Config) hasKeyBelow(ctx context.Context, metadataPrefix string) (bool, 
 			object.Key, err = objectErr.Key, nil
 		}
 		if err != nil || object.Key >= metadataPrefix {
-			return strings.HasPrefix(object.Key, metadataPrefix), err
+			name, isMetadata := strings.CutPrefix(object.Key, metadataPrefix)
+			return isMetadata && !isRestoredCopy(name), err
 		}
 	}
 	return false, ctx.Err()

@@ -7,13 +7,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/internal/job/identity"
+	"github.com/hopcopy/hopcopy/internal/store"
 )
 
 func TestKeysOfABucketAreFromACopyOnlyBelowAMetadataDirectory(t *testing.T) {
 	for name, test := range map[string]struct{ rootFile, copyPrefix string }{
-		"no metadata at the root": {copyPrefix: "copy/"},
-		"work store at the root":  {rootFile: identity.MarkDirectory + "/mark", copyPrefix: "copy/"},
-		"destination as the root": {rootFile: "complete.json"},
+		"no metadata at the root":   {copyPrefix: "copy/"},
+		"work store at the root":    {rootFile: identity.MarkDirectory + "/mark", copyPrefix: "copy/"},
+		"restored copy at the root": {rootFile: store.RestoredCopyPrefix + "job", copyPrefix: "copy/"},
+		"destination as the root":   {rootFile: "complete.json"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
@@ -21,6 +23,7 @@ func TestKeysOfABucketAreFromACopyOnlyBelowAMetadataDirectory(t *testing.T) {
 				require.NoError(t, f.source.WriteMetadata(t.Context(), test.rootFile, nil))
 			}
 			f.source.PutObject("copy/.hopcopy/receipts/run/0", "x")
+			f.source.PutObject("copy2/.hopcopy/"+store.RestoredCopyPrefix+"job", "x")
 			for _, key := range []string{"before/key", "copy/lane/key", "copy/z", "copy2/key", "key"} {
 				f.source.PutObject(key, "x")
 			}

@@ -151,7 +151,8 @@ func (f *Finder) FindOrigins(batches pipeline.Stream[[]manifest.Entry]) pipeline
 
 // isCandidate reports whether reusing the entry would save more than hashing it and its origin costs.
 func (f *Finder) isCandidate(entry *manifest.Entry) bool {
-	if entry.Size < manifest.MinReusedSize || entry.Kind != store.KindFile || entry.Origins != nil {
+	if entry.Size < manifest.MinReusedSize || entry.Kind != store.KindFile || entry.Origins != nil ||
+		entry.Class == store.ClassOffline {
 		return false
 	}
 	var saving units.Money

@@ -8,6 +8,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/bucket"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -29,6 +30,8 @@ func (t *tracker) reportFailures(spec *hopcopyv1.JobSpec, result *wire.TaskResul
 		}
 		result.UnaffectedMask &^= t.computeAffectedMask(entryIndex)
 		result.HasTakenName = result.HasTakenName || entry.HasReason(decision.NameTaken)
+		result.HasArchivedObject = result.HasArchivedObject || entry.HasReason(decision.Archived) ||
+			errors.Is(t.sourceErrors[entryIndex], bucket.ErrArchived)
 		cause := entry.DescribeFailures(spec, failedMask)
 		if entry.Role == manifest.RoleRange { // The object's completion segment records it.
 			result.RangeFailure = cause

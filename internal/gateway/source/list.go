@@ -262,12 +262,26 @@ func (s *Source) buildListingConfig(stores *stores, pass *wire.Pass, task *wire.
 	config.GetAncestorStore = s.config.GetAncestorStore
 	config.ReadChecker, _ = source.(store.ReadChecker)
 	config.ArchiveInspector, _ = source.(store.ArchiveInspector)
+	config.Restores = compare.NewRestores(source, s.config.Assignment.GetSpec().GetSelection().GetRestoreTier(),
+		task.GetRestorePlan(), task.GetUnlistedMask())
 	config.PrefixProber, _ = source.(store.PrefixProber)
 	if err := config.ApplySelection(s.config.Assignment.GetSpec()); err != nil {
 		return config, outcome.WithClass(outcome.Fatal, err)
 	}
 	config.FindOrigins = s.buildOriginStage(stores, task.GetReuseTerms(), &config)
 	return config, nil
+}
+
+// DeleteRestoredCopies runs a DeleteRestoredCopiesTask.
+func (s *Source) DeleteRestoredCopies(ctx context.Context) error {
+	stores, err := s.getStores()
+	if err != nil {
+		return err
+	}
+	if restorer, canRestore := stores.source.(store.Restorer); canRestore {
+		return restorer.DeleteRestoredCopies(ctx)
+	}
+	return nil
 }
 
 // confirmMounts follows a complete listing, which has had the destinations record the mounts of its keys.

@@ -68,7 +68,7 @@ func (s *byteSampler) addObject(object store.Object) {
 
 // readRange fills content from the sample's object.
 func (s *sample) readRange(ctx context.Context, source store.Store, offset units.Bytes, content []byte) (isRead bool) {
-	if s.object.Key == "" {
+	if s.object.Key == "" || s.object.Class == store.ClassOffline {
 		return false
 	}
 	_, err := source.ReadRange(ctx, s.object, offset, content)

@@ -184,7 +184,7 @@ func (d Decision) DescribeFailure(spec *hopcopyv1.JobSpec, destinationIndexes ..
 	object := "an object that no job from this source wrote or verified"
 	switch d.Reason {
 	case Archived:
-		return "the object is archived; restore it at the source, or use --archived skip"
+		return "the object is archived; use --archived restore, or --archived skip"
 	case Vanished:
 		return "the object disappeared from the source after it was listed, and before a copy had a receipt"
 	case OutdatedCopy, OtherContent:

@@ -36,7 +36,33 @@ func (o Output) countEntries(summary *wire.Segment) {
 		for destinationIndex := range entry.Decisions {
 			countDecision(summary, entry, destinationIndex)
 		}
+		if state, isNeeded := entry.getRestoreState(); isNeeded {
+			volume := hopcopyv1.ArchiveVolume{State: state, Objects: 1, Bytes: int64(entry.Size)}
+			if entry.Archive != store.ArchiveUnknown {
+				volume.Tier = hopcopyv1.ArchiveTier(entry.Archive)
+			}
+			summary.Archives = hopcopyv1.AddArchiveVolume(summary.Archives, &volume)
+		}
 	}
+}
+
+// getRestoreState reports whether the job needs the content of an archived object.
+func (e *Entry) getRestoreState() (state hopcopyv1.RestoreState, isNeeded bool) {
+	switch {
+	case e.Role == RoleAbsent:
+		return state, false
+	case e.IsRestoring:
+		state = hopcopyv1.RestoreState_RESTORE_STATE_IN_PROGRESS
+	case e.Class != store.ClassOffline && !e.HasReason(decision.Archived):
+		return hopcopyv1.RestoreState_RESTORE_STATE_RESTORED, e.UsesRestoredCopy()
+	}
+	return state, e.HasReason(decision.Archived) || e.GetNeedMask() != 0
+}
+
+// UsesRestoredCopy reports whether a task reads the temporary copy of an archived object.
+func (e *Entry) UsesRestoredCopy() bool {
+	return e.Archive > store.ArchiveUnknown && e.Class != store.ClassOffline &&
+		e.SelectMask(decision.Publishing|decision.Hashing) != 0
 }
 
 // selectSampleKey prefers an unchanged object. It returns no directory, which may outlast the removal of all files.

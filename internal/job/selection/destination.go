@@ -79,6 +79,8 @@ func ValidateDelivery(spec *hopcopyv1.JobSpec) error {
 		return errors.New("--delete needs a complete listing, and cannot be combined with --files-from")
 	case selected.GetDeleteExcluded() && !selected.GetDeleteRemoved():
 		return errors.New("--delete-excluded needs --delete")
+	case selected.RestoresArchives() && selected.GetSkipArchived():
+		return errors.New("selection.restore_tier and skip_archived exclude each other")
 	case selected.GetConfirmMounts() && (!selected.GetDeleteRemoved() || !hasDirectorySource):
 		return errors.New("--confirm-mounts needs --delete, and a source that is a directory")
 	}

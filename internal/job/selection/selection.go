@@ -138,6 +138,8 @@ func FindDifference(a, b *hopcopyv1.Selection) string {
 		return "--copy-links"
 	case a.GetSkipArchived() != b.GetSkipArchived():
 		return "--archived"
+	case a.GetRestoreTier() != b.GetRestoreTier():
+		return "--archived or --restore-tier"
 	case a.GetExisting() != b.GetExisting():
 		return "--existing"
 	case a.GetCompleteOnly() != b.GetCompleteOnly() || a.GetRequiresSentinels() != b.GetRequiresSentinels():

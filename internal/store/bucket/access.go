@@ -25,6 +25,7 @@ const (
 	OperationAbort          Operation = "abort an upload"
 	OperationDeleteMetadata Operation = "delete below " + store.MetadataDirectory + "/"
 	OperationDelete         Operation = "delete objects"
+	OperationRestore        Operation = "restore archived objects"
 )
 
 const probeDirectory = "access-probes"

@@ -107,6 +107,8 @@ type GetRequest struct {
 	// ObjectSize and Class are set with Version.
 	ObjectSize units.Bytes
 	Class      store.StorageClass
+	// CopyName, if not empty, is that of a CopyingRestorer's copy of Version, which is read instead.
+	CopyName string
 }
 
 // DescribeRead returns the billable request.

@@ -109,17 +109,6 @@ func (l *objectLister) Stat(ctx context.Context, key string) (store.Object, erro
 	return l.root.convertObject(object), err
 }
 
-// InspectArchive implements store.ArchiveInspector.
-func (l *objectLister) InspectArchive(ctx context.Context, object *store.Object) error {
-	current, err := l.root.client.StatObject(ctx, l.root.prefix+object.Key)
-	if err == nil && current.Version == object.Version {
-		object.Class, object.Archive = current.Class, current.Archive
-	} else if errors.Is(err, ErrDenied) {
-		return nil // The read attributes the denial.
-	}
-	return err
-}
-
 // HasKeysBelow implements store.PrefixProber.
 func (l *objectLister) HasKeysBelow(ctx context.Context, prefix string) (bool, error) {
 	for request := (ListRequest{Prefix: l.root.prefix + prefix, MaxCount: 1}); ; {

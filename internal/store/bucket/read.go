@@ -153,6 +153,9 @@ func (r *objectReader) readBody(
 		}
 	}
 	check := newDownloadCheck(r.root.prefix+object.Key, object, offset, length)
+	if object.Archive != store.ArchiveNone && object.Class != store.ClassOffline && r.root.getCopyingRestorer() != nil {
+		check.request.CopyName = r.root.formatRestoredCopyName(object)
+	}
 	readDownload := func(download Download) error {
 		attributes = download.Attributes
 		if download.Checksum.IsPresumed && r.tags.skipsComparison() {

@@ -33,6 +33,8 @@ type root struct {
 	// outcomeTimeout bounds writer.awaitOutcome.
 	outcomeTimeout time.Duration
 	clockLag       clockLag
+	// restoringJobID is as in store.Options.
+	restoringJobID string
 	// warn may be nil.
 	warn func(message string)
 }

@@ -36,6 +36,7 @@ type Store struct {
 	*metadataFiles
 	*writerRegistry
 	*accessChecker
+	*objectRestorer
 	deletions *deletionRegistry
 	root      *root
 	region    string
@@ -58,6 +59,7 @@ func newStore(r *root, permissions permissionNames) *Store {
 	return &Store{
 		root: r, objectLister: &objectLister{root: r}, objectReader: reader, metadataFiles: metadata,
 		writerRegistry: &writerRegistry{root: r, metadata: metadata, uploads: uploads},
+		objectRestorer: &objectRestorer{root: r, restorePermissions: permissions},
 		accessChecker:  &accessChecker{root: r, permissions: permissions, reader: reader, metadata: metadata},
 	}
 }
@@ -124,7 +126,8 @@ func newPrefixStore(
 		creationGracePeriod: defaultCreationGracePeriod,
 		outcomeTimeout:      defaultOutcomeTimeout,
 		client:              client, requester: requester, prefix: prefix, warn: options.Warn,
-		conventions: provider.Conventions, sortedLister: sortedLister{client: client},
+		restoringJobID: options.RestoringJobID,
+		conventions:    provider.Conventions, sortedLister: sortedLister{client: client},
 	}
 	locationDigest := checksum.HashObject([]byte(r.location))
 	r.locationTag = hex.EncodeToString(locationDigest[:4])
@@ -135,6 +138,7 @@ func newPrefixStore(
 	s := newStore(r, provider.Permissions)
 	s.listPolicyRequirements = provider.ListPolicyRequirements
 	s.bucketName = bucketName
+	s.holdFee = options.HoldFee
 	s.mayBeArchived = options.IsDestination
 	s.faults.timeout = options.OutageTimeout
 	s.isConsumable = options.IsSentinel

@@ -37,6 +37,8 @@ type Description struct {
 	ModTime  time.Time
 	Class    store.StorageClass
 	Archive  store.Archive
+	// IsRestoring is as in store.Object.
+	IsRestoring bool
 	// IsDirectory marks a directory whose name may lack the final "/".
 	IsDirectory bool
 }
@@ -91,7 +93,7 @@ func (v *validator) buildObject(described Description) (store.Object, error) {
 		ModTime: described.ModTime, Class: described.Class,
 	}
 	if v.isSource {
-		object.Archive = described.Archive
+		object.Archive, object.IsRestoring = described.Archive, described.IsRestoring
 	}
 	if described.IsDirectory && described.Size == 0 && v.isSource {
 		object.Kind = store.KindDirectory

@@ -40,6 +40,7 @@ func GetFeatures(location string) store.Features {
 	case SchemeAzure:
 		features.MaxPartCount = store.MaxAzurePartCount
 		features.StoresMD5 = true
+		features.RestoresByCopying = true
 	case SchemeGCS:
 		features.MaxPartCount = 50_000 // Composition has no limit. This one bounds the time to list the parts.
 		features.HasObjectCRCs = true

@@ -148,6 +148,13 @@ func (p *provisioner) BillRequest(caller *Process, regionName string, usage stor
 	p.vmsByID[caller.Host.Name].usageUSD += region.ComputeStoreCost(usage.Reads, usage.Writes, 0).USD()
 }
 
+// BillFee charges the fee of a gateway's request.
+func (p *provisioner) BillFee(caller *Process, feeUSD float64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.vmsByID[caller.Host.Name].usageUSD += feeUSD
+}
+
 // ComputeInvoiceUSD returns what the gateways of a job have cost so far, and will cost until their leases end.
 func (p *provisioner) ComputeInvoiceUSD(jobID string) (total float64) {
 	p.mutex.Lock()

@@ -40,7 +40,7 @@ type Copy struct {
 	// Filters holds the rules of each destination that has any.
 	Filters                                             map[Path][]Rule
 	Deletes, DeliversOnce, PublishesLast, SkipsArchived bool
-	IsCompleteOnly, DeletesExcluded                     bool
+	IsCompleteOnly, DeletesExcluded, RestoresArchived   bool
 	AssumesCompression, ConfirmsMounts                  bool
 	MinAge                                              time.Duration
 	// Directories holds those of --directory, each with its final "/".
@@ -69,6 +69,7 @@ func parseCopy(arguments []string) (*Copy, error) {
 	flags.BoolVar(&c.PublishesLast, "publish-last", false, "")
 	flags.BoolVar(&c.IsCompleteOnly, "complete-only", false, "")
 	flags.BoolVar(&c.SkipsArchived, "skip-archived", false, "")
+	flags.BoolVar(&c.RestoresArchived, "restore-archived", false, "")
 	flags.BoolVar(&c.AssumesCompression, "assume-compression", false, "")
 	flags.DurationVar(&c.MinAge, "min-age", 0, "")
 	flags.Float64Var(&c.MaxCostUSD, "max-cost", GenerousCostUSD, "")

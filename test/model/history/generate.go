@@ -40,6 +40,9 @@ const completeOnlyProbability = 0.25
 // fileListProbability applies to each job that may have a file list.
 const fileListProbability = 0.15
 
+// restoreProbability applies to each job from S3 without --skip-archived, and archivalProbability to each source key.
+const restoreProbability, archivalProbability = 0.25, 0.5
+
 // faults holds the actions that share one event's trigger.
 var faults = [][]string{
 	{"crash"},
@@ -119,8 +122,10 @@ type generator struct {
 	*rand.Rand
 	// completeOnlyRand is separate, so that the option changes no other draw of a seed.
 	completeOnlyRand *rand.Rand
-	lines            []string
-	hasSuppliers     bool
+	// restoreRand is separate too. It is nil for concurrent jobs, which would read each other's restored copies.
+	restoreRand  *rand.Rand
+	lines        []string
+	hasSuppliers bool
 	// buckets starts with the usual source, which its destinations follow.
 	buckets          []string
 	destinationCount int
@@ -143,6 +148,7 @@ type generator struct {
 func Generate(seed uint64) string {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0)), contentsByPath: map[string]string{}}
 	g.completeOnlyRand = rand.New(rand.NewPCG(seed, 600))
+	g.restoreRand = rand.New(rand.NewPCG(seed, 700))
 	g.buckets = drawSubset(g, Buckets, len(Buckets))
 	g.destinationCount = drawElement(g, 1, 1, 2, 2, 3)
 	g.keys = drawSubset(g, keys, drawElement(g, 2, 2, 3, 3, 4, 6, 8))
@@ -370,6 +376,15 @@ func (g *generator) addCopy() {
 	words = append(words, g.drawFileList(words))
 	if !slices.Contains(words, "--deliver-once") {
 		words = append(words, supplierFlags...)
+	}
+	if g.restoreRand != nil && slices.Contains(S3Buckets, Path(roots[0]).GetBucket()) &&
+		!slices.Contains(words, "--skip-archived") && g.restoreRand.Float64() < restoreProbability {
+		words = append(words, "--restore-archived")
+		for _, key := range g.keys {
+			if g.restoreRand.Float64() < archivalProbability {
+				g.addLine(string(VerbArchive), Path(roots[0]).GetBucket()+"/"+key)
+			}
+		}
 	}
 	g.addLine(words...)
 	if g.hasLine(" hold") && g.drawBool(0.3) {

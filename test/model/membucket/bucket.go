@@ -47,10 +47,14 @@ type Service struct {
 	Intercept Interceptor
 	// Observe is called for each change, while the service is locked.
 	Observe func(Change)
+	// ObserveRestore is called for each billed retrieval, while the service is locked.
+	ObserveRestore func(request *Request, feeUSD float64)
 
 	mutex          sync.Mutex
 	bucketsByName  map[string]*Bucket
 	lastGeneration int64
+	// readyTimesByGeneration holds the end of each restore.
+	readyTimesByGeneration map[int64]time.Time
 }
 
 // A Bucket has the versions of S3 if HasContentTags is set, and otherwise those of Cloud Storage.
@@ -68,7 +72,7 @@ type Bucket struct {
 // AddBucket must precede all requests.
 func (s *Service) AddBucket(name, region string, hasContentTags bool) {
 	if s.bucketsByName == nil {
-		s.bucketsByName = map[string]*Bucket{}
+		s.bucketsByName, s.readyTimesByGeneration = map[string]*Bucket{}, map[int64]time.Time{}
 	}
 	s.bucketsByName[name] = &Bucket{
 		Name: name, Region: region, HasContentTags: hasContentTags, service: s,
@@ -181,9 +185,7 @@ func (b *Bucket) describeObject(name string, object *Object) bucket.Description 
 	if !b.HasContentTags {
 		described.Revision = 1
 	}
-	if object.IsArchived {
-		described.Class = store.ClassOffline
-	}
+	b.service.describeArchive(&described, object)
 	return described
 }
 

@@ -117,7 +117,7 @@ func (b *Bucket) buildDownload(request bucket.GetRequest) (download bucket.Downl
 	object, err := b.findObject(request.Name, request.Version)
 	if err != nil {
 		return download, err
-	} else if object.IsArchived {
+	} else if b.service.isOffline(object) {
 		return download, bucket.ErrArchived
 	}
 	described := b.describeObject(request.Name, object)

@@ -19,6 +19,7 @@ const (
 	OperationStat Operation = iota
 	OperationList
 	OperationRead
+	OperationRestore
 	OperationUpload
 	OperationPublish
 	OperationChangeVersion

@@ -69,13 +69,18 @@ func (t *target) predictOutcomes() outcomeSet {
 		return outcomeIgnored | outcomeDeferred | t.predictDelivery()&(outcomePresent|outcomeConsumed)
 	}
 	outcomes := t.predictDelivery()
-	if source.IsArchived && !t.isSettled() {
+	if t.hasUnreadableSource() && !t.isSettled() {
 		// Only provenance can show that a copy equals an object that cannot be read.
 		outcomes = outcomes&^outcomeSent | convertToCertainty(
 			t.job.SkipsArchived,
 		).chooseOutcomes(outcomeDeferred, outcomeFailed)
 	}
 	return outcomes
+}
+
+// hasUnreadableSource reports whether the source object is archived, and stays so during the job.
+func (t *target) hasUnreadableSource() bool {
+	return t.source.object != nil && t.source.object.IsArchived && !t.job.RestoresArchived
 }
 
 // isRecent reports whether --min-age defers the source object in a job that has ended at endTime.

@@ -126,7 +126,7 @@ func (t *target) predictSentinel(expected outcomeSet, actual map[*target]outcome
 	if !t.isSelected() || t.source.object == nil {
 		return expected
 	}
-	if t.hasUnsettledDirectory() && t.source.object.IsArchived {
+	if t.hasUnsettledDirectory() && t.hasUnreadableSource() {
 		expected |= convertToCertainty(t.job.SkipsArchived).chooseOutcomes(outcomeDeferred, outcomeFailed)
 	} else if t.isDeleted || t.hasUnsettledDirectory() && (expected&outcomeConsumed != 0 || t.isBelowObstacle()) {
 		expected |= outcomeSent
@@ -134,7 +134,7 @@ func (t *target) predictSentinel(expected outcomeSet, actual map[*target]outcome
 	// A failure in transfer withholds whole segments, which may hold the sentinels of neighbouring directories.
 	if expected&(outcomeSent|outcomePresent) != 0 &&
 		slices.ContainsFunc(t.job.listTargets(t.root), func(other *target) bool {
-			isArchivedSentinel := other.isSentinel() && other.source.object != nil && other.source.object.IsArchived
+			isArchivedSentinel := other.isSentinel() && other.hasUnreadableSource()
 			// A source object that fails because it has changed also outdates the copies that needed no transfer.
 			return other.isSelected() && t.job.hasFailedChangedKey(other.key, result) ||
 				actual[other] == outcomeFailed && (other.isContended() || other.isBelowObstacle() || isArchivedSentinel)
@@ -144,7 +144,7 @@ func (t *target) predictSentinel(expected outcomeSet, actual map[*target]outcome
 	for _, other := range t.listCovered() {
 		// Two sentinels of one directory are no reason for each other.
 		hasOwnCause := !t.isSiblingSentinel(other) || other.isContended() || other.expected&outcomesBlocked != 0 ||
-			other.source.object != nil && other.source.object.IsArchived || other.isRecent(t.job.startTime) != no
+			other.hasUnreadableSource() || other.isRecent(t.job.startTime) != no
 		switch {
 		case actual[other]&outcomesBlocked != 0 && hasOwnCause && other.isContended():
 			expected |= outcomesBlocked

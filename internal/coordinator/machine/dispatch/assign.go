@@ -46,3 +46,14 @@ func AssignInitialTasks(d *Dispatcher, terms ListingTerms) {
 		addTask(d, d.fleet.FindActive(spec.Source.Region), &wire.Task{Kind: probe})
 	}
 }
+
+// AssignCopyDeletion has a source gateway delete the job's restored copies, unless a task is running.
+func AssignCopyDeletion(d *Dispatcher) {
+	if g := d.fleet.FindActive(d.record.Job.Spec.Source.Region); g != nil && mayAssign(d) && !d.HasTasks() {
+		addTask(
+			d,
+			g,
+			&wire.Task{Kind: &wire.Task_DeleteRestoredCopies{DeleteRestoredCopies: &wire.DeleteRestoredCopiesTask{}}},
+		)
+	}
+}

@@ -26,6 +26,8 @@ type Owner interface {
 	// RecordDifference schedules another pass, which decides on the copies that differ from their source, like that
 	// of key.
 	RecordDifference(key []byte)
+	// RecordArchivedObject follows a segment with an object that could not be read for that reason.
+	RecordArchivedObject()
 	// FailTask applies a result that only an operator can resolve.
 	FailTask(result *wire.TaskResult)
 	// IsolateFailure reports whether the job may continue without the destination whose store has failed a task.
@@ -247,6 +249,9 @@ func (d *Dispatcher) completeSegment(g *fleet.Gateway, segmentTask *wire.Segment
 	d.deductSentBytes(g, index)
 	countFinishedSegment(d.progress.Pass, d.Queue.Table.LookupSegment(index), getTaskMask(segmentTask), result)
 	d.owner.AddFailures(result.Failures)
+	if result.HasArchivedObject {
+		d.owner.RecordArchivedObject()
+	}
 	if len(result.DifferingKey) > 0 {
 		d.owner.RecordDifference(result.DifferingKey)
 	}

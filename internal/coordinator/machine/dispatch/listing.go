@@ -12,6 +12,8 @@ import (
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/fleet"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/shards"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
+	"github.com/hopcopy/hopcopy/internal/plan/restore"
+	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
@@ -87,6 +89,7 @@ func buildListTask(d *Dispatcher, s *wire.Shard, terms ListingTerms) *wire.ListT
 		Checkpoint: s.Checkpoint, Keys: s.Keys, FirstIndex: s.FirstIndex, IndexLimit: s.IndexLimit,
 		Attempt: pass.LastAttempt, MergesShards: s.MergesShards, UnlistedMask: d.record.Separation.GetUnlistedMask(),
 	}
+	task.RestorePlan = d.record.Job.RestorePlan
 	if s.MergesShards {
 		return task
 	}
@@ -99,11 +102,21 @@ func buildListTask(d *Dispatcher, s *wire.Shard, terms ListingTerms) *wire.ListT
 			Bytes:   totals.NeededBytes + totals.Hashed.GetBytes() - own.GetNeededBytes() - own.GetHashed().GetBytes(),
 		}
 	}
-	task.SplitTerms = terms.buildSplitTerms(spec)
+	if !hasManyRestoreRequests(d) {
+		task.SplitTerms = terms.buildSplitTerms(spec)
+	}
 	task.HashLimit = computeListingHashLimit(terms.Network, spec.Source.Region)
 	task.ComparesAllCopies = d.record.HasDifferingCopies
 	task.ReuseTerms = buildReuseTerms(terms.Network, spec)
 	return task
+}
+
+// hasManyRestoreRequests reports whether the listing must be one task, which keeps to the provider's request rate.
+// The last pass shows how many objects may lack a restore.
+func hasManyRestoreRequests(d *Dispatcher) bool {
+	previous := d.progress.PreviousPass
+	return d.record.Job.RestorePlan != nil &&
+		(previous == nil || restore.Needs{Volumes: previous.Archives}.CountUnrequested() > store.MaxRestoreRate)
 }
 
 // CountListingGateways returns the number of gateways that hold a list task.

@@ -34,6 +34,9 @@ func countListedSegment(pass *wire.PassProgress, listed *wire.Segment) {
 	if listed.Failed.GetObjects() > 0 {
 		pass.FailedMask |= cmp.Or(listed.FailedMask, segments.AllDestinations)
 	}
+	for _, volume := range listed.Archives {
+		pass.Archives = hopcopyv1.AddArchiveVolume(pass.Archives, volume)
+	}
 	pass.HasDeletions = pass.HasDeletions || listed.DeletesObjects
 	pass.HasListingFailures = pass.HasListingFailures || listed.Failed.GetObjects() > 0
 	for index, totals := range pass.Destinations {

@@ -51,6 +51,8 @@ type Restart struct {
 	ListedObjectCount int64
 	// UnpaidCost is for the requests that Settled lacks, because the cap did not cover them.
 	UnpaidCost units.Money
+	// CoordinatorCost is the part of the first listing's spend that another one does not repeat.
+	CoordinatorCost units.Money
 }
 
 // getPrice falls back on the price of a direct copy to each destination.
@@ -77,6 +79,9 @@ func (r Restart) ComputeRelistedWorkCost() units.Money {
 func (r Restart) EstimateListingCost() units.Money {
 	spec := r.Record.Job.Spec
 	cost := cmp.Or(units.Money(r.Record.FirstListingCost), r.Settled)
+	if cost > r.CoordinatorCost {
+		cost -= r.CoordinatorCost
+	}
 	for _, region := range spec.ListDestinationRegions() {
 		cost += r.Terms.network.HighestPrice(region).ComputeCost(units.Bytes(r.ListedObjectCount * inventoryBytesPerObject))
 	}

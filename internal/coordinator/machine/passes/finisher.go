@@ -85,7 +85,7 @@ func (f *Finisher) FinishEarly(remainingTime time.Duration) (hasReopened bool) {
 	pendingMask := p.FindPendingMask() | unlistedMask
 	var completeMask uint32
 	for index := range bitmask.IterateIndexes(f.checkedMask &^ (pendingMask | record.FinishedMask)) {
-		if (busyMask != 0 || record.Separation != nil) && p.hasAllReceipts(index) {
+		if (busyMask != 0 || record.Separation != nil) && p.canComplete(index) {
 			completeMask |= 1 << index
 		}
 	}

@@ -65,6 +65,7 @@ func (p *Pass) RestoreCounts(view *hopcopyv1.Job) {
 	pass := dispatch.NewPassProgress(len(view.Spec.Destinations))
 	pass.Listed = &wire.Volume{Objects: view.ObjectsTotal, Bytes: view.BytesTotal}
 	pass.FailedObjects = view.ObjectsFailed
+	pass.Archives, view.Archives = view.Archives, nil
 	pass.ObjectsWithoutProviderChecksum = view.ObjectsWithoutProviderChecksum
 	p.record.CompletedMask = 0
 	for index, totals := range pass.Destinations {
@@ -137,6 +138,12 @@ func (p *Pass) MarkStaleAgain() {
 // NeedsRepeat reports whether this pass cannot end the job.
 func (p *Pass) NeedsRepeat() bool { return p.record.StateLoss != "" || p.record.IsListingStale }
 
+// AwaitsRestores reports whether the pass has deferred archived objects to a later one. It then completes no destination.
+func (p *Pass) AwaitsRestores() bool {
+	objectCount, _ := hopcopyv1.SumOfflineVolumes(p.progress.Pass.GetArchives())
+	return p.record.Job.RestorePlan != nil && objectCount > 0
+}
+
 func (p *Pass) canPublishLast() bool { return p.progress.Pass.FailedObjects == 0 && !p.NeedsRepeat() }
 
 // findUnaffectedMask returns, in a pass with failed objects, the served destinations that lack none of them and need
@@ -194,10 +201,12 @@ func (p *Pass) hasAllReceipts(index int) bool {
 	return countReceipts(p.progress.Pass.Destinations[index]) == p.progress.Pass.Listed.Objects
 }
 
+func (p *Pass) canComplete(index int) bool { return p.hasAllReceipts(index) && !p.AwaitsRestores() }
+
 // AwaitsMarkers reports whether a destination that is not separated lacks only its completion marker.
 func (p *Pass) AwaitsMarkers() bool {
 	for index := range bitmask.IterateIndexes(p.getOpenMask()) {
-		if p.canPublishLast() && p.hasAllReceipts(index) {
+		if p.canPublishLast() && p.canComplete(index) {
 			return true
 		}
 	}

@@ -57,6 +57,9 @@ func (j *Job) BuildView() *hopcopyv1.Job {
 	view.ObjectsTotal = pass.Listed.Objects
 	view.UncountedSegments = shards.ListUncountedSegments(pass.ListingShards)
 	view.BytesTotal = pass.Listed.Bytes
+	for _, volume := range pass.Archives {
+		view.Archives = hopcopyv1.AddArchiveVolume(view.Archives, volume)
+	}
 	view.ObjectsWithoutProviderChecksum = pass.ObjectsWithoutProviderChecksum
 	view.ObjectsFailed = pass.FailedObjects - pass.RefusedSentinels
 	view.Failures = slices.Clone(listReportedFailures(j.Record, j.Progress))

@@ -44,6 +44,7 @@ var Provider = bucket.Provider{
 		bucket.OperationWrite:          `the SAS permission "w", and "t" for tags, or the role Storage Blob Data Contributor`,
 		bucket.OperationDeleteMetadata: deletePermission,
 		bucket.OperationDelete:         deletePermission,
+		bucket.OperationRestore:        `the SAS permissions "rwdl" or the role Storage Blob Data Contributor`,
 	},
 	Configure: configureCredential, ExportCredential: exportCredential, IssueCredential: issueCredential,
 	ValidateSettings: validateSettings, NewClient: newClient,

@@ -96,7 +96,16 @@ func (c *client) ReadCRC(context.Context, store.Object) (checksum.CRC, error) {
 }
 
 func (c *client) GetObject(ctx context.Context, request bucket.GetRequest, consume func(bucket.Download) error) error {
-	options := &blob.DownloadStreamOptions{AccessConditions: encodeConditions(request.Version)}
+	if request.CopyName != "" {
+		return c.getRestoredCopy(ctx, request, consume)
+	}
+	return c.downloadBlob(ctx, request.Name, encodeConditions(request.Version), request, consume)
+}
+
+func (c *client) downloadBlob(ctx context.Context, name string, conditions *blob.AccessConditions,
+	request bucket.GetRequest, consume func(bucket.Download) error,
+) error {
+	options := &blob.DownloadStreamOptions{AccessConditions: conditions}
 	isHashed := request.Length > 0 && request.Length <= maxHashedRange
 	if isHashed {
 		options.RangeGetContentMD5 = new(true)
@@ -106,7 +115,7 @@ func (c *client) GetObject(ctx context.Context, request bucket.GetRequest, consu
 	}
 	return c.requester.RunRequest(ctx, request.DescribeRead(), func(ctx context.Context) error {
 		var captured *http.Response
-		response, err := c.api.NewBlobClient(request.Name).DownloadStream(policy.WithCaptureResponse(ctx, &captured), options)
+		response, err := c.api.NewBlobClient(name).DownloadStream(policy.WithCaptureResponse(ctx, &captured), options)
 		if err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/md5"
 	"encoding/hex"
+	"net/http"
 	"strings"
 	"time"
 
@@ -51,6 +52,40 @@ func setClassFromHead(described *bucket.Description, output *s3.HeadObjectOutput
 	case strings.Contains(bucket.Dereference(output.Restore), "expiry-date"):
 		described.Class = store.ClassStandard
 	}
+	described.IsRestoring = described.Class == store.ClassOffline &&
+		strings.Contains(bucket.Dereference(output.Restore), `ongoing-request="true"`)
+}
+
+// RestoreInPlace implements bucket.InPlaceRestorer. An object of Intelligent-Tiering returns to its frequent tier, and
+// has no copy with a lifetime.
+func (c *client) RestoreInPlace(ctx context.Context, object store.Object, terms store.RestoreTerms) error {
+	request := types.RestoreRequest{GlacierJobParameters: &types.GlacierJobParameters{Tier: types.TierStandard}}
+	if terms.IsBulk {
+		request.GlacierJobParameters.Tier = types.TierBulk
+	}
+	if object.Archive == store.ArchiveFlexible || object.Archive == store.ArchiveDeep {
+		request.Days = new(int32(terms.Days))
+	}
+	input := s3.RestoreObjectInput{Bucket: c.bucketName, Key: &object.Key, RestoreRequest: &request}
+	return c.requester.RunRequest(ctx, bucket.DescribeWrite(object.Key), func(ctx context.Context) error {
+		_, err := c.api.RestoreObject(ctx, &input)
+		if hasErrorCode(err, "RestoreAlreadyInProgress") {
+			return nil
+		}
+		return err
+	})
+}
+
+// ReadRestoreExpiry implements bucket.InPlaceRestorer.
+func (c *client) ReadRestoreExpiry(ctx context.Context, object store.Object) (time.Time, error) {
+	header, err := c.readHeaders(ctx, object)
+	_, quoted, hasCopy := strings.Cut(header.Get("X-Amz-Restore"), `expiry-date="`)
+	if err != nil || !hasCopy {
+		return time.Time{}, err
+	}
+	date, _, _ := strings.Cut(quoted, `"`)
+	expiry, _ := http.ParseTime(date) // A copy with an unknown expiry is not extended.
+	return expiry, nil
 }
 
 // clearUntieredArchives spares the objects that Amazon S3 cannot have archived a request each.

@@ -53,6 +53,7 @@ var Provider = bucket.Provider{
 		bucket.OperationAbort:          "s3:AbortMultipartUpload",
 		bucket.OperationDeleteMetadata: "s3:DeleteObject",
 		bucket.OperationDelete:         "s3:DeleteObject",
+		bucket.OperationRestore:        "s3:RestoreObject",
 	},
 	Configure: configureCredential, ExportCredential: exportCredential, IssueCredential: issueCredential,
 	ValidateSettings: validateSettings, ListPolicyRequirements: listPolicyRequirements, NewClient: newClient,

@@ -23,6 +23,8 @@ var classByCode = map[string]error{
 	"TemporaryRedirect": nil, "Redirect": nil,
 	"KMSInternalException": nil, "KeyUnavailableException": nil, "DependencyTimeoutException": nil,
 
+	"ObjectAlreadyInActiveTierError": store.ErrChanged,
+
 	conflictCode:         store.ErrChanged,
 	"InvalidPart":        store.ErrIncomplete,
 	"InvalidObjectState": bucket.ErrArchived,

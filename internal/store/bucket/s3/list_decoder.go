@@ -80,9 +80,11 @@ func convertListing(objects []bucket.Description, output *s3.ListObjectsV2Output
 	for _, listed := range output.Contents {
 		described := bucket.DescribeObject(aws.ToString(listed.Key), listed.Size, listed.ETag, listed.LastModified)
 		setClass(&described, listed.StorageClass)
-		if described.Class == store.ClassOffline && bucket.Dereference(listed.RestoreStatus).RestoreExpiryDate != nil {
+		status := bucket.Dereference(listed.RestoreStatus)
+		if described.Class == store.ClassOffline && status.RestoreExpiryDate != nil {
 			described.Class = store.ClassStandard
 		}
+		described.IsRestoring = described.Class == store.ClassOffline && aws.ToBool(status.IsRestoreInProgress)
 		objects = append(objects, described)
 	}
 	for i := 0; i < len(objects) && err == nil && output.EncodingType == types.EncodingTypeUrl; i++ {
