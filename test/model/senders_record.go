@@ -67,6 +67,7 @@ func (w *world) checkSendersRecord(ended endedJob) {
 	w.buckets.RunLocked(func() {
 		for changed, rows := range rowsByPath {
 			for _, row := range rows {
+				w.hasUnconfirmedCopy[changed] = w.hasUnconfirmedCopy[changed] || row.Change == record.UnconfirmedCopy
 				w.coverage.addCase("history " + string(row.Change.GetStatus()))
 				isCheckable := row.Change == record.Deleted || row.Change.IsDelivery() && row.Checksum != checksum.Digest{}
 				if isCheckable && !w.objectChanges[objectChange{"", changed, w.getRowContent(row)}] {
@@ -136,7 +137,10 @@ func (w *world) checkReportsAfterEmptying() {
 		}
 		for _, changed := range slices.Sorted(maps.Keys(ended.rows)) {
 			expected, actual := ended.rows[changed], rows[changed]
-			if !isDone && expected.Status != string(report.StatusCopied) {
+			// A destination may turn the intent of an unconfirmed copy into a receipt, of which the sender learns nothing.
+			isUnconfirmed := w.hasUnconfirmedCopy[changed] && expected.Status == string(report.StatusUnchanged) &&
+				actual.Status == string(report.StatusUnproven)
+			if isUnconfirmed || !isDone && expected.Status != string(report.StatusCopied) {
 				continue
 			}
 			if actual.Status != expected.Status && expected.Status != string(report.StatusUnproven) ||

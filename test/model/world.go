@@ -57,6 +57,7 @@ type world struct {
 	contentsByChecksum map[string]history.Content
 	bytesByContent     map[history.Content][]byte
 	objectChanges      map[objectChange]bool
+	hasUnconfirmedCopy map[history.Path]bool
 	endedJobs          []endedJob
 	// temporaryDirectory is empty until openDirectory has created it.
 	temporaryDirectory string
@@ -76,7 +77,7 @@ func runHistory(
 		logger: newLogger(log), coverage: coverage, model: oracle.NewModel(), jobsByID: map[string]*oracle.Job{},
 		contentsByHash: map[uint64]history.Content{}, contentsByChecksum: map[string]history.Content{},
 		bytesByContent: map[history.Content][]byte{}, isSourceBucket: map[string]bool{},
-		objectChanges: map[objectChange]bool{},
+		objectChanges: map[objectChange]bool{}, hasUnconfirmedCopy: map[history.Path]bool{},
 	}
 	var shardKeyCount int64
 	var rangeBytes units.Bytes
