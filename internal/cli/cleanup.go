@@ -39,7 +39,7 @@ func newCleanupCommand(options *globalOptions) *cobra.Command {
 		case !*deletesBucket && (*exportLocation != "" || *discardsHistory):
 			err = wrapExitCode(exitUsage, errors.New("--export-history and --discard-history need --work-bucket"))
 		case len(*providerNames) > 0:
-			err = options.cleanDeployedCluster(command, *providerNames)
+			err = options.cleanDeployedCluster(command, removePool(*providerNames))
 		case options.isRemote() || options.stateDirectory != "" || options.credentialsPath != "":
 			err = wrapExitCode(exitUsage, errors.New("without --provisioner, cleanup applies to the cluster of "+
 				"'hopcopy init', but --state-dir, --server, --credentials or its HOPCOPY_ setting names another; "+

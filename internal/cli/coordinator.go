@@ -87,7 +87,7 @@ func newCoordinatorCommand(global *globalOptions) *cobra.Command {
 	flags.DurationVar(&config.ElectionTimeout, "election-timeout", 0,
 		"time without a heartbeat after which a new leader is elected (default: ten measured round trips, at least 800ms)")
 	flags.StringVar(&options.provisionerName, "provisioner", "pool",
-		"pool (hosts that run 'hopcopy gateway'), command (your executables), or a list of aws, gcp, azure and akamai")
+		"command (your executables), or a list of pool (hosts that run 'hopcopy gateway'), aws, gcp, azure and akamai")
 	flags.StringVar(&executables.StartExecutable, "start-command", "", "`executable` that starts a VM")
 	flags.StringVar(&executables.ListExecutable, "list-command", "", "`executable` that lists the cluster's VMs")
 	flags.StringVar(&executables.StopExecutable, "stop-command", "", "`executable` that deletes a VM")
@@ -184,13 +184,25 @@ func (o *coordinatorOptions) makePathsAbsolute() (err error) {
 	return err
 }
 
+// removePool returns the providers among the names of --provisioner.
+func removePool(names []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == "pool" })
+}
+
 func (o *coordinatorOptions) configureClouds(ctx context.Context) error {
 	if o.config.Lease > cloud.MaxLease {
 		return fmt.Errorf("--lease is %v, expected at most %v", o.config.Lease, cloud.MaxLease)
 	}
-	drivers, err := providers.ConnectAll(ctx, strings.Split(o.provisionerName, ","), o.config.Authority.DeriveClusterID())
+	names := strings.Split(o.provisionerName, ",")
+	providerNames := removePool(names)
+	if len(providerNames) == 0 {
+		return fmt.Errorf("--provisioner is %q, expected each name once", o.provisionerName)
+	} else if len(providerNames) < len(names) {
+		o.config.Rental.RentedProviders = providerNames
+	}
+	drivers, err := providers.ConnectAll(ctx, providerNames, o.config.Authority.DeriveClusterID())
 	if err != nil {
-		return fmt.Errorf("--provisioner (pool, command or a list of providers): %w", err)
+		return fmt.Errorf("--provisioner (command, or a list of pool and providers): %w", err)
 	}
 	binary, err := cloud.LoadBinary(o.gatewayBinary)
 	if err == nil {

@@ -60,7 +60,7 @@ func (o *globalOptions) runWithRemoteClient(command *cobra.Command, run func(*cl
 type remoteCluster struct {
 	*wire.Deployment
 	profile *profile.Profile
-	// hostCounts has every region of the profile, or is nil if the cluster has no pool.
+	// hostCounts has every region of the pool, or is nil if the cluster has no pool.
 	hostCounts map[string]int
 }
 
@@ -72,7 +72,7 @@ func (o *globalOptions) fetchRemoteCluster(command *cobra.Command) (remote remot
 		}
 		remote.Deployment = response.Msg
 		if remote.profile, err = deployment.ParseProfile(response.Msg); err == nil && remote.Pool != nil {
-			remote.hostCounts = pool.CountHosts(remote.profile, remote.Pool.Hosts)
+			remote.hostCounts = pool.CountHosts(remote.profile, remote.Pool)
 		}
 		return err
 	})

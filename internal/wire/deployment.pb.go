@@ -511,10 +511,12 @@ func (x *Deployment) GetWorkStoreUrl() string {
 }
 
 type Pool struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hosts         []*PoolHost            `protobuf:"bytes,1,rep,name=hosts,proto3" json:"hosts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Hosts []*PoolHost            `protobuf:"bytes,1,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	// The regions with these prefixes rent VMs instead.
+	RentedProviders []string `protobuf:"bytes,701,rep,name=rented_providers,json=rentedProviders,proto3" json:"rented_providers,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Pool) Reset() {
@@ -550,6 +552,13 @@ func (*Pool) Descriptor() ([]byte, []int) {
 func (x *Pool) GetHosts() []*PoolHost {
 	if x != nil {
 		return x.Hosts
+	}
+	return nil
+}
+
+func (x *Pool) GetRentedProviders() []string {
+	if x != nil {
+		return x.RentedProviders
 	}
 	return nil
 }
@@ -665,9 +674,10 @@ const file_wire_deployment_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1aK\n" +
 	"\x1dUnrestrictedProfileFilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01J\x04\b\x05\x10\x06J\x04\b\x1e\x10\x1f\"2\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01J\x04\b\x05\x10\x06J\x04\b\x1e\x10\x1f\"^\n" +
 	"\x04Pool\x12*\n" +
-	"\x05hosts\x18\x01 \x03(\v2\x14.hopcopy.v1.PoolHostR\x05hosts\"k\n" +
+	"\x05hosts\x18\x01 \x03(\v2\x14.hopcopy.v1.PoolHostR\x05hosts\x12*\n" +
+	"\x10rented_providers\x18\xbd\x05 \x03(\tR\x0frentedProviders\"k\n" +
 	"\bPoolHost\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x18\n" +

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -37,10 +38,12 @@ func TestRentedCoordinatorAcceptsAJoinTokenOnlyFromItsVM(t *testing.T) {
 	}))
 	f.runInit("")
 	job := fetchDocument[harness.Job](f, 0, f.buildCopyArguments("--detach")...)
-	f.waitUntil("a gateway is created", func() bool { return len(f.cloud.ListVMs()) > 1 })
+	isGateway := func(vm fakecloud.VM) bool { return strings.HasPrefix(vm.Name, "gw-") }
+	f.waitUntil("a gateway is created", func() bool { return slices.ContainsFunc(f.cloud.ListVMs(), isGateway) })
 	vms := f.cloud.ListVMs()
+	gateway := vms[slices.IndexFunc(vms, isGateway)]
 	require.Equal(t, http.StatusUnauthorized,
-		f.redeemJoinToken(net.JoinHostPort(vms[0].Address, "7400"), ".config/hopcopy/cluster", vms[1]))
+		f.redeemJoinToken(net.JoinHostPort(vms[0].Address, "7400"), ".config/hopcopy/cluster", gateway))
 	close(mayBoot)
 	f.requireDone(fetchDocument[harness.Job](f, 0, "job", "wait", job.ID))
 }

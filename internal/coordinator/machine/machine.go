@@ -45,7 +45,7 @@ type Config struct {
 	// ChecksStoreIdentity pauses a job whose gateways do not share their stores. It is off because gateways
 	// on one machine need to compare only their mounts. Turn it on for separate machines. See journal/host-pool.md.
 	ChecksStoreIdentity bool
-	// UsesHostPool is set if gateways run on a pool of hosts instead of rented VMs.
+	// UsesHostPool is set if some gateways run on a pool of hosts instead of rented VMs.
 	UsesHostPool bool
 	// TinyShardKeyCount, if positive, splits every listing into shards of about that many keys. It is off because each
 	// shard costs several round trips. Turn it on to test the bounds of shards. See journal/sharded-listing.md.

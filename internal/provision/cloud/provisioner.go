@@ -156,6 +156,22 @@ func (p *Provisioner) prepareRegion(ctx context.Context, launch *wire.Launch) er
 // ExtendLease does nothing: only a new leader calls it, with the deadline that the VM already has.
 func (p *Provisioner) ExtendLease(context.Context, string, time.Time) error { return nil }
 
+// HasRegion reports whether the named region is at one of the providers.
+func (p *Provisioner) HasRegion(name string) bool {
+	provider, _ := SplitRegion(name)
+	return p.inventories[provider] != nil
+}
+
+// HasGateway reports whether the VM was recently started, adopted or listed.
+func (p *Provisioner) HasGateway(gatewayID string) bool {
+	for _, known := range p.inventories {
+		if _, exists := known.getRecord(gatewayID); exists {
+			return true
+		}
+	}
+	return false
+}
+
 // AdoptGateway lets StopGateway confirm the stop of a VM that no listing shows.
 func (p *Provisioner) AdoptGateway(gatewayID, regionName string) {
 	provider, region := SplitRegion(regionName)

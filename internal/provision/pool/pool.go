@@ -13,6 +13,7 @@ import (
 	"io"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -40,7 +41,9 @@ const (
 // provision.CapacityReporter and the handler of PoolService.
 type Pool struct {
 	network *profile.Profile
-	logger  *slog.Logger
+	// rentedProviders are the prefixes of the regions that admit no host.
+	rentedProviders []string
+	logger          *slog.Logger
 	// rejectionLog limits the warnings about hosts that keep retrying.
 	rejectionLog rate.Sometimes
 
@@ -83,9 +86,12 @@ func (m *member) sendCommand(command *wire.HostCommand) error {
 	return fmt.Errorf("host %s in %s is unreachable", m.state.GetAddress(), m.region)
 }
 
-// New returns an empty pool that admits hosts in the regions of network.
-func New(network *profile.Profile, logger *slog.Logger) *Pool {
-	p := &Pool{network: network, logger: logger, exitedGatewayIDs: map[string]bool{}, isDiscovering: true}
+// New returns an empty pool that admits hosts in the regions of network, except those of rentedProviders.
+func New(network *profile.Profile, logger *slog.Logger, rentedProviders ...string) *Pool {
+	p := &Pool{
+		network: network, rentedProviders: rentedProviders, logger: logger, exitedGatewayIDs: map[string]bool{},
+		isDiscovering: true,
+	}
 	p.rejectionLog.Interval = time.Minute
 	p.changed = sync.NewCond(&p.mutex)
 	time.AfterFunc(DiscoveryDuration, func() { p.applyChange(func() { p.isDiscovering = false }) })
@@ -241,16 +247,28 @@ func (p *Pool) ListHosts() (hosts []*wire.PoolHost) {
 	return hosts
 }
 
-// CountVMs returns the number of hosts in each region.
-func (p *Pool) CountVMs() map[string]int { return CountHosts(p.network, p.ListHosts()) }
+// Describe returns the hosts, and which regions have none because they rent VMs.
+func (p *Pool) Describe() *wire.Pool {
+	return &wire.Pool{Hosts: p.ListHosts(), RentedProviders: p.rentedProviders}
+}
 
-// CountHosts returns the number of hosts in every region of network, including those with none.
-func CountHosts(network *profile.Profile, hosts []*wire.PoolHost) map[string]int {
+// CountVMs returns the number of hosts in each region of the pool.
+func (p *Pool) CountVMs() map[string]int { return CountHosts(p.network, p.Describe()) }
+
+func isRented(region string, rentedProviders []string) bool {
+	provider, _, _ := strings.Cut(region, ":")
+	return slices.Contains(rentedProviders, provider)
+}
+
+// CountHosts returns the number of hosts in every region of network that rents no VMs, including those with none.
+func CountHosts(network *profile.Profile, described *wire.Pool) map[string]int {
 	counts := map[string]int{}
 	for _, region := range network.Regions {
-		counts[region.Name] = 0
+		if !isRented(region.Name, described.GetRentedProviders()) {
+			counts[region.Name] = 0
+		}
 	}
-	for _, host := range hosts {
+	for _, host := range described.GetHosts() {
 		counts[host.GetRegion()]++
 	}
 	return counts

@@ -67,6 +67,8 @@ func (p *Pool) addMember(m *member, state *wire.HostState, remoteAddress string)
 		return fmt.Errorf("join credential: %w", err)
 	}
 	switch {
+	case isRented(m.region, p.rentedProviders):
+		return fmt.Errorf("the cluster rents VMs in %s, and admits no host there", m.region)
 	case state.GetId() == "":
 		return errors.New("the host ID is empty")
 	case isLoopback(state.GetAddress()) && !isLoopback(remoteAddress):

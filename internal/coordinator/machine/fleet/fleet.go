@@ -41,7 +41,7 @@ type Fleet struct {
 	HasExactRecords bool
 	Regions         *Regions
 	Provider        *Provider
-	// UsesHostPool means that the quota of a region is the number of its connected hosts.
+	// UsesHostPool means that the quota of a region is the number of its connected hosts, unless its leases are final.
 	UsesHostPool bool
 
 	clock  *policy.Clock
@@ -113,7 +113,8 @@ func (f *Fleet) CountRentedByRegion() map[string]int {
 // occupiesQuota is false for a lost host, which cannot confirm its stop and is already missing from the quota.
 // It is false too for a VM that is kept for another job.
 func (g *Gateway) occupiesQuota() bool {
-	return g.vm.offer == nil && (!g.fleet.UsesHostPool || g.state != Releasing || g.vm.absentSince.IsZero())
+	isPoolHost := g.fleet.UsesHostPool && !g.Account.IsLeaseFinal()
+	return g.vm.offer == nil && (!isPoolHost || g.state != Releasing || g.vm.absentSince.IsZero())
 }
 
 // AverageMeasuredCores returns, by region, the mean over the active gateways that report their cores.

@@ -153,13 +153,12 @@ func (b *Budget) requestCommitment(amount units.Money) bool {
 func (b *Budget) RentVMs(orders fleet.Orders, now time.Time, start func(region string, account *ledger.Account)) {
 	workTime := chooseWorkTime(b)
 	computeWorkCost := func(name string) units.Money {
-		lease := b.terms.Lease + workTime
-		return ledger.ComputeOpeningCost(b.terms.GetRegion(name), lease, b.terms.Allowances) -
-			b.terms.ComputeOpeningCost(name)
+		lease, allowances := b.terms.chooseVMTerms(name, workTime)
+		return ledger.ComputeOpeningCost(b.terms.GetRegion(name), lease, allowances) - b.terms.ComputeOpeningCost(name)
 	}
 	rent := func(region string) {
-		lease := b.terms.Lease + workTime
-		if account, isOpen := b.ledger.OpenAccount(b.terms.GetRegion(region), now, lease, b.terms.Allowances); isOpen {
+		lease, allowances := b.terms.chooseVMTerms(region, workTime)
+		if account, isOpen := b.ledger.OpenAccount(b.terms.GetRegion(region), now, lease, allowances); isOpen {
 			start(region, account)
 		}
 	}

@@ -1,6 +1,8 @@
 package funding
 
 import (
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
@@ -22,8 +24,17 @@ type Rental struct {
 	ShutdownTime time.Duration
 	// BootBytes is what each VM downloads from a coordinator.
 	BootBytes units.Bytes
+	// RentedProviders is empty unless the cluster also has a pool. The fields above then apply only to the regions
+	// with these prefixes.
+	RentedProviders []string
 	// Coordinator has no name unless the coordinator's own VM is rented for a job.
 	Coordinator CoordinatorRental
+}
+
+// IsPoolRegion reports whether the gateways of region run on the pool of a cluster that also rents VMs.
+func (r Rental) IsPoolRegion(region string) bool {
+	provider, _, _ := strings.Cut(region, ":")
+	return len(r.RentedProviders) > 0 && !slices.Contains(r.RentedProviders, provider)
 }
 
 // CoordinatorRental is a coordinator's VM, which one job pays for in full.
@@ -90,12 +101,23 @@ func (b *Budget) ChargeCost(cost units.Money) bool {
 
 // ApplyRental returns the terms of a cluster whose provider bills as rental says.
 func (t Terms) ApplyRental(rental Rental) *Terms {
+	t.rental = rental
 	t.Allowances.VM = ledger.VMTerms{
 		IsLeaseFinal: rental.IsLeaseFinal,
 		ShutdownTime: rental.ShutdownTime,
 		BootCost:     t.ControlPrice.ComputeCost(rental.BootBytes),
 	}
 	return &t
+}
+
+// chooseVMTerms returns the lease and the allowances of a new gateway in region. Only a final lease covers workTime.
+func (t *Terms) chooseVMTerms(region string, workTime time.Duration) (time.Duration, ledger.Allowances) {
+	if !t.rental.IsPoolRegion(region) {
+		return t.Lease + workTime, t.Allowances
+	}
+	allowances := t.Allowances
+	allowances.VM = ledger.VMTerms{}
+	return t.Lease, allowances
 }
 
 // ComputeQuotedLease returns the VM time that a quote must reserve for each VM, or zero if the lease is automatic.

@@ -27,6 +27,7 @@ type Terms struct {
 	// ControlPrice is the price of a byte from a coordinator to a gateway.
 	ControlPrice units.USDPerGB
 	Allowances   ledger.Allowances
+	rental       Rental
 }
 
 // NewTerms returns the terms of a cluster. A fixedLease of zero derives leases from the boot time and the slack.
@@ -67,7 +68,8 @@ func (t *Terms) GetRegion(name string) profile.Region {
 
 // ComputeOpeningCost returns what starting one gateway in region commits.
 func (t *Terms) ComputeOpeningCost(region string) units.Money {
-	return ledger.ComputeOpeningCost(t.GetRegion(region), t.Lease, t.Allowances)
+	lease, allowances := t.chooseVMTerms(region, 0)
+	return ledger.ComputeOpeningCost(t.GetRegion(region), lease, allowances)
 }
 
 // computeRentalCost returns the cost of one gateway in each distinct region and a few store requests.

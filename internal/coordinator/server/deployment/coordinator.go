@@ -23,6 +23,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
 	"github.com/hopcopy/hopcopy/internal/plan/quote"
 	"github.com/hopcopy/hopcopy/internal/provision"
+	"github.com/hopcopy/hopcopy/internal/provision/mixed"
 	"github.com/hopcopy/hopcopy/internal/provision/pool"
 	"github.com/hopcopy/hopcopy/internal/wire"
 	"github.com/hopcopy/hopcopy/internal/wire/wireconnect"
@@ -114,7 +115,11 @@ func RunCoordinator(ctx context.Context, config CoordinatorConfig) error {
 	path, handler := wireconnect.NewDeploymentServiceHandler(description)
 	routes := []server.Route{{Path: path, Handler: handler, Role: pki.RoleClient, RequiresLeadership: true}}
 	routes = append(routes, config.Routes...)
-	if hosts, ok := config.Provisioner.(*pool.Pool); ok {
+	hosts, _ := config.Provisioner.(*pool.Pool)
+	if both, isMixed := config.Provisioner.(*mixed.Provisioner); isMixed {
+		hosts = both.Pool
+	}
+	if hosts != nil {
 		description.pool = hosts
 		path, handler := wireconnect.NewPoolServiceHandler(hosts, pool.HandlerOptions)
 		routes = append(routes, server.Route{Path: path, Handler: handler, Role: pki.RoleHost})

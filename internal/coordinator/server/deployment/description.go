@@ -34,7 +34,7 @@ func (s *descriptionService) GetDeployment(context.Context, *connect.Request[wir
 ) (*connect.Response[wire.Deployment], error) {
 	description := proto.CloneOf(s.settings)
 	if s.pool != nil {
-		description.Pool = &wire.Pool{Hosts: s.pool.ListHosts()}
+		description.Pool = s.pool.Describe()
 	}
 	return connect.NewResponse(description), nil
 }
