@@ -43,7 +43,9 @@ func (p *Provisioner) StopGateway(ctx context.Context, gatewayID string) error {
 }
 
 // AdoptGateway ignores a gateway of the pool, whose host reports it.
-func (p *Provisioner) AdoptGateway(gatewayID, region string) { p.Clouds.AdoptGateway(gatewayID, region) }
+func (p *Provisioner) AdoptGateway(gatewayID, region string) {
+	p.Clouds.AdoptGateway(gatewayID, region)
+}
 
 // ListGateways reads the pool last, because the clouds wait for their list interval.
 func (p *Provisioner) ListGateways(ctx context.Context) ([]string, error) {
