@@ -15,7 +15,7 @@ type Host interface {
 	BeginTerm(ctx context.Context, term replicated.Term) (replicated.Term, error)
 	// GetRental returns the present value of the machine's Rental.Coordinator.
 	GetRental() funding.CoordinatorRental
-	// GetStandby returns nil if there is none, and otherwise the same pointer for the same standby.
+	// GetStandby returns the last standby whose VM was created, or nil. Each has one pointer.
 	GetStandby() *wire.Peer
 	// GetDelegations returns the same table at each call.
 	GetDelegations() *DelegationTable

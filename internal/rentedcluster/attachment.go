@@ -16,7 +16,8 @@ import (
 
 const (
 	// searchInterval is the time between the reads of the liveness record while the coordinator does not answer.
-	searchInterval = time.Second
+	searchInterval      = time.Second
+	standbyPollInterval = time.Second / 2
 	// maxReplacementCount bounds what a command forfeits if each coordinator that it rents is lost too.
 	maxReplacementCount = 3
 )
@@ -154,28 +155,25 @@ func (c *Cluster) replaceLostCoordinator(
 	return err == nil, err
 }
 
-// waitForStandby keeps a detaching command attached until its job would survive the loss of the coordinator.
-func (a *attachment) waitForStandby(ctx context.Context) error {
-	if !a.cluster.Standby {
-		return nil
-	}
+// waitForStandby keeps a detaching command attached until its job would survive the loss of the coordinator, or no
+// standby is about to be ready. An interrupt is no error, because the job runs.
+func (a *attachment) waitForStandby(ctx context.Context) (hasActiveJob bool, _ error) {
 	printNotice := sync.OnceFunc(func() { fmt.Fprintln(a.cluster.Log, "Waiting for the coordinator's standby.") })
 	for ctx.Err() == nil {
-		status, err := a.sendHeartbeat(ctx)
-		switch {
+		switch status, err := a.sendHeartbeat(ctx); {
 		case err != nil:
-			if isServing, _, err := a.reconnect(ctx, ""); !isServing {
-				return err
+			if isServing, _, err := a.reconnect(ctx, ""); !isServing && ctx.Err() == nil {
+				return false, err
 			}
 		case status.AwaitsStandby:
 			printNotice()
 		case status.LacksStandby:
 			fmt.Fprintln(a.cluster.Log, "Warning: no standby could be rented yet, so a loss of the coordinator pauses the job.")
-			return nil
+			return true, nil
 		default:
-			return nil
+			return status.HasActiveJob, nil
 		}
-		_ = concurrent.Sleep(ctx, keeperPollInterval) // The loop condition checks ctx.
+		_ = concurrent.Sleep(ctx, standbyPollInterval) // The loop condition checks ctx.
 	}
-	return nil // The job runs, and the coordinator rents its standby without this command.
+	return false, nil
 }

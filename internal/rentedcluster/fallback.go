@@ -18,7 +18,7 @@ const (
 	// silenceTimeout is how long a call waits before it asks the provider whether the coordinator still exists.
 	silenceTimeout = 5 * time.Second
 	// orderTimeout replaces silenceTimeout for a call that waits for a spend mark.
-	orderTimeout = 30 * time.Second
+	orderTimeout = 15 * time.Second
 	// maxSilentCallCount gives a machine that has woken at least a minute to reconnect.
 	maxSilentCallCount = 12
 )
@@ -63,9 +63,9 @@ func (s fallbackJobService) retryOnSavedJobs(
 }
 
 // callWithTimeout also reports whether call has failed without an answer, while ctx goes on.
-func callWithTimeout(
-	ctx context.Context, timeout time.Duration, call func(context.Context) (jobResponse, error),
-) (_ jobResponse, isSilent bool, _ error) {
+func callWithTimeout[Response any](
+	ctx context.Context, timeout time.Duration, call func(context.Context) (Response, error),
+) (_ Response, isSilent bool, _ error) {
 	callCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	response, err := call(callCtx)

@@ -43,12 +43,7 @@ func (h *host) BeginTerm(ctx context.Context, term replicated.Term) (replicated.
 
 func (h *host) GetDelegations() *coordinator.DelegationTable { return &h.delegations }
 
-func (h *host) GetStandby() *wire.Peer {
-	if standby := h.keeper.getStatus().standby; standby != nil {
-		return standby.peer
-	}
-	return nil
-}
+func (h *host) GetStandby() *wire.Peer { return h.keeper.getStatus().peer }
 
 func (h *host) GetRental() funding.CoordinatorRental {
 	content := &h.content
@@ -64,7 +59,7 @@ func (h *host) GetRental() funding.CoordinatorRental {
 // getLastTenure returns that of this VM, or that of a standby which outlasts it.
 func (h *host) getLastTenure() tenure {
 	if standby := h.keeper.getStatus().standby; standby != nil && h.content.isOutlastedBy(standby.TerminationTime) {
-		return standby.tenure
+		return *standby
 	}
 	return h.content.tenure
 }

@@ -99,7 +99,7 @@ func (h *host) leadRental(ctx context.Context, drivers map[string]cloud.Driver, 
 	jobs, err := h.runCoordinator(runCtx, drivers)
 	hasFailed := err != nil || runCtx.Err() != nil
 	stop()
-	if hasFailed && h.GetStandby() != nil {
+	if hasFailed && h.keeper.getAvailability() == standbyReady {
 		return cmp.Or(err, h.primary.Synchronize(), ctx.Err())
 	}
 	liveness.reportStopping()

@@ -105,6 +105,8 @@ func (c *Cluster) RunWithConnection(ctx context.Context, order Order, run func(C
 	remote.JobServiceClient = fallbackJobService{
 		JobServiceClient: ownJobs, cluster: c, region: record.Region, attachment: attached,
 	}
+	delegations := &delegationRecorder{CredentialServiceClient: remote.CredentialServiceClient}
+	remote.CredentialServiceClient = delegations
 	heartbeatCtx, stopHeartbeats := context.WithCancel(ctx)
 	defer stopHeartbeats()
 	go attached.sendHeartbeats(heartbeatCtx)
@@ -118,7 +120,12 @@ func (c *Cluster) RunWithConnection(ctx context.Context, order Order, run func(C
 		err = run(Connection{Client: remote, Address: record.Address, CACertificatePEM: c.authority.CertificatePEM()})
 	}
 	if err == nil && maySpend && order.IsDetached {
-		err = attached.waitForStandby(ctx)
+		var hasActiveJob bool
+		if hasActiveJob, err = attached.waitForStandby(ctx); hasActiveJob {
+			if err := delegations.repeatDelegations(ctx); err != nil {
+				fmt.Fprintf(c.Log, "Warning: credentials were not sent to the cluster: %q\n", err)
+			}
+		}
 	}
 	return err
 }

@@ -63,12 +63,6 @@ func (c *rentalCredit) addUnusedTime(terminationTime time.Time) {
 	c.addAmount(coordinatorPrice.ComputeCost(max(time.Until(terminationTime), 0)), terminationTime)
 }
 
-// A standbyVM has all records of the coordinator.
-type standbyVM struct {
-	tenure
-	peer *wire.Peer
-}
-
 // A standbyAvailability states whether a second process could delete the cluster's VMs.
 type standbyAvailability int
 
@@ -81,8 +75,11 @@ const (
 
 // standbyStatus is what other goroutines read of a standbyKeeper.
 type standbyStatus struct {
-	charge  funding.StandbyCharge
-	standby *standbyVM
+	charge funding.StandbyCharge
+	// peer is set from the creation of a standby's VM, so that gateways know its address before it can take over.
+	peer *wire.Peer
+	// standby is set while that VM has all records.
+	standby *tenure
 	// pendingDeadline is when standbyPending ends.
 	pendingDeadline time.Time
 }
@@ -169,9 +166,7 @@ func (k *standbyKeeper) run(ctx context.Context) (lastName string) {
 			continue
 		}
 		startTime := time.Now()
-		isLost := k.keepStandby(ctx, &standbyVM{paid, &wire.Peer{
-			Id: name, Region: profile.ControlRegion, Address: formatCoordinatorAddress(vm),
-		}}, ended)
+		isLost := k.keepStandby(ctx, name, paid, ended)
 		if !isLost || time.Since(startTime) >= maxRetryDelay {
 			delays.Reset()
 		}
@@ -268,6 +263,9 @@ func (k *standbyKeeper) startStandby(
 	if err != nil {
 		return cloud.VM{}, nil, err
 	}
+	k.updateStatus(func(status *standbyStatus) {
+		status.peer = &wire.Peer{Id: name, Region: profile.ControlRegion, Address: formatCoordinatorAddress(vm)}
+	})
 	content := h.content
 	content.Name, content.Address, content.tenure = name, formatCoordinatorAddress(vm), paid
 	content.Predecessor = predecessor{h.content.Name, h.content.TerminationTime, k.credit}
@@ -285,11 +283,13 @@ func (k *standbyKeeper) startStandby(
 }
 
 // keepStandby returns once standby can no longer take over, or ctx has ended. A promotion ends ctx.
-func (k *standbyKeeper) keepStandby(ctx context.Context, standby *standbyVM, ended <-chan struct{}) (isLost bool) {
+func (k *standbyKeeper) keepStandby(
+	ctx context.Context, name string, standby tenure, ended <-chan struct{},
+) (isLost bool) {
 	h := k.host
-	h.logger.Info("the standby is ready", "name", standby.peer.Id, "termination_time", standby.TerminationTime)
+	h.logger.Info("the standby is ready", "name", name, "termination_time", standby.TerminationTime)
 	k.isFirst = false
-	k.updateStatus(func(status *standbyStatus) { status.standby = standby })
+	k.updateStatus(func(status *standbyStatus) { status.standby = &standby })
 	requestTakeover := sync.OnceFunc(h.primary.RequestTakeover)
 	for isLost = true; ; {
 		select {
@@ -303,7 +303,7 @@ func (k *standbyKeeper) keepStandby(ctx context.Context, standby *standbyVM, end
 		case <-time.After(keeperPollInterval):
 		}
 		nextLifetime := k.chooseLifetime(h.supervisor.findPayer())
-		switch chooseStandbyStep(time.Now(), h.content.tenure, standby.tenure, nextLifetime) {
+		switch chooseStandbyStep(time.Now(), h.content.tenure, standby, nextLifetime) {
 		case handOverToStandby:
 			requestTakeover()
 		case replaceStandby:

@@ -21,6 +21,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/test/bucketserver"
 	"github.com/hopcopy/hopcopy/test/fakecloud"
 	"github.com/hopcopy/hopcopy/test/harness"
 )
@@ -429,4 +430,49 @@ func TestAkamaiVMsExistOnlyWithAStandby(t *testing.T) {
 	for _, vm := range f.cloud.ListVMs()[vmCount:] {
 		require.NotEqual(t, akamaiRegion, vm.Region)
 	}
+}
+
+func TestJobThatWaitsOutAnOutageOutlastsItsCoordinator(t *testing.T) {
+	t.Parallel()
+	if !*coversAllFaults {
+		t.Skip("it takes several minutes; pass -all-faults")
+	}
+	var isDown atomic.Bool
+	isDown.Store(true)
+	f := newFixture(t, fakecloud.Config{ObserveStoreRequest: func(request *http.Request) {
+		if isDown.Load() && isSourceRead(request) {
+			panic(http.ErrAbortHandler)
+		}
+	}}, 3*units.MB, "gs")
+	f.runInit("coordinator_lifetime = 90s")
+	job := fetchDocument[harness.Job](f, 0, f.buildCopyArguments("--detach", "--strategy", "direct")...)
+	f.waitUntil("two handovers have followed the release of the gateways", func() bool {
+		job = f.getJob(job.ID)
+		require.False(t, job.HasStopped(), job.Reason)
+		index := slices.IndexFunc(job.Events, func(event harness.Event) bool { return event.Kind == "released" })
+		return index >= 0 && len(harness.Job{Events: job.Events[index:]}.FindEvents("coordinator_handover")) >= 2
+	})
+	isDown.Store(false)
+	f.waitForNoVM()
+	f.requireDone(f.getJob(job.ID))
+}
+
+func TestSuccessorInheritsTheCredentialsOfAPartner(t *testing.T) {
+	t.Parallel()
+	listingGate := newRequestGate(t, isSourceListing)
+	f := newFixture(t, installGates(fakecloud.Config{}, listingGate), units.MB)
+	partner := f.cloud.StartStore(bucketserver.MinIO, "eu-west-1")
+	require.NoError(t, partner.CreateBucket(f.ctx, "data"))
+	f.runInit(partner.FormatRemoteSection("partner", "role_arn = arn:aws:iam::000000000000:role/partner"))
+	job := fetchDocument[harness.Job](f, 0, f.buildCopyArguments("partner:data/run42", "--detach")...)
+	// The partner's next gateway has to ask the successor for its credentials.
+	for _, vm := range f.listExistingVMs() {
+		if vm.Region == relayRegion || vm.Name == f.cloud.ListVMs()[0].Name {
+			f.cloud.DestroyVM(vm.Name)
+		}
+	}
+	listingGate.open()
+	f.waitForNoVM()
+	f.requireDone(f.getJob(job.ID))
+	require.NoError(t, bucketserver.CompareCopy(f.ctx, partner.ListEnvironment(), f.joinPath("data"), "s3://data/run42"))
 }

@@ -24,10 +24,18 @@ func ApplyTimeouts(f *Fleet) {
 		case g.state == Active && g.isSilentFor(suspicionTimeout):
 			f.owner.AddEvent("gateway_suspected", "gateway %s in %s is silent", g.ID, g.Region)
 			g.become(Suspected)
-		case g.state == Booting && f.clock.HasElapsed(g.stateTime, f.Regions.computeBootTimeout(g.Region)):
+		case g.state == Booting && f.clock.HasElapsed(g.stateTime, chooseBootTimeout(g)):
 			g.become(Overdue)
 		}
 	}
+}
+
+// chooseBootTimeout is short for a VM that a successor has inherited, because its join token was lost.
+func chooseBootTimeout(g *Gateway) time.Duration {
+	if g.isUnverified && g.fleet.HasExactRecords {
+		return g.fleet.timers.Replacement
+	}
+	return g.fleet.Regions.computeBootTimeout(g.Region)
 }
 
 func findLossCause(g *Gateway) string {
