@@ -47,7 +47,11 @@ func (a *attachment) sendHeartbeat(ctx context.Context) (supervisorStatus, error
 // sendHeartbeats also renews the coordinator's credentials, and follows a takeover by its standby, until ctx ends.
 func (a *attachment) sendHeartbeats(ctx context.Context) {
 	var hasWarned bool
-	for delay := heartbeatInterval; concurrent.Sleep(ctx, delay) == nil; {
+	delay := heartbeatInterval
+	if a.order.maySpend() { // The credentials of a new coordinator have aged by its boot.
+		delay = searchInterval
+	}
+	for concurrent.Sleep(ctx, delay) == nil {
 		status, err := a.sendHeartbeat(ctx)
 		if err != nil {
 			delay = searchInterval
@@ -87,7 +91,7 @@ func (a *attachment) reconnect(ctx context.Context, jobID string) (isServing boo
 	if jobID != "" {
 		order.IsOwnJob = func(job *hopcopyv1.Job) bool { return job.GetId() == jobID }
 	}
-	if (a.order.Action == ActionSubmit || a.order.Action == ActionResume) && a.replacementCount < maxReplacementCount {
+	if a.order.maySpend() && a.replacementCount < maxReplacementCount {
 		order.Action, order.continuesLostJob = ActionResume, true
 	}
 	record, jobs, err := a.cluster.ensureCoordinator(ctx, order)

@@ -53,6 +53,9 @@ type Order struct {
 	lost             livenessRecord
 }
 
+// maySpend reports whether the command starts or continues the work of a job.
+func (o Order) maySpend() bool { return o.Action == ActionSubmit || o.Action == ActionResume }
+
 // findUnfinishedJob returns the element of jobs that the command continues, or nil.
 func (o Order) findUnfinishedJob(jobs SavedJobs) *hopcopyv1.Job {
 	for _, job := range jobs {

@@ -92,7 +92,7 @@ func (c *Cluster) RunWithConnection(ctx context.Context, order Order, run func(C
 	if region := order.Spec.GetSource().GetRegion(); region != "" && region != record.Region {
 		return describeRegionConflict(record.Region, region)
 	}
-	maySpend := order.Action == ActionSubmit || order.Action == ActionResume
+	maySpend := order.maySpend()
 	if maySpend {
 		if err := record.checkBudget(c.Supervision.MonthlyBudget); err != nil {
 			return err

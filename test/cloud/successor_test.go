@@ -287,6 +287,9 @@ func TestAcknowledgedStopHoldsThroughATakeover(t *testing.T) {
 		command, expectedState string
 		losesStandby           bool
 	}{{"pause", "paused", false}, {"cancel", "canceled", false}, {"pause", "paused", true}} {
+		if test.command == "pause" && !test.losesStandby && !*coversAllFaults {
+			continue
+		}
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			t.Parallel()
 			releaseGate := newRequestGate(t, jobPhases["release"])
@@ -329,7 +332,10 @@ func TestAttachedCopyDoesNotUndoAForcedCleanup(t *testing.T) {
 
 func TestJobOutlastsItsCoordinators(t *testing.T) {
 	t.Parallel()
-	const lifetime = 90 * time.Second
+	lifetime := 2 * time.Minute
+	if *coversAllFaults {
+		lifetime = 90 * time.Second // The source takes six minutes to read.
+	}
 	var listingCount, readCount atomic.Int32
 	readGate := newRequestGate(t, isSourceRead)
 	// One read proceeds every few seconds until the gate opens.
