@@ -108,6 +108,8 @@ func (t *target) predictDelivery() outcomeSet {
 		return t.isConsumed(source.Value).chooseOutcomes(outcomeConsumed, outcomeSent)
 	case copied.Content != source.Content:
 		return t.predictConflict()
+	case t.isSettled() && copied.Label != source.Label && t.job.Existing == history.PolicyReplace:
+		return outcomePresent | outcomeSent // It inspects a copy whose mode was kept, and then finds the edit.
 	case t.isSettled():
 		return outcomePresent
 	case copied.Label != source.Label:
