@@ -66,14 +66,27 @@ func (w *world) readMarker(root history.Path, job *hopcopyv1.Job, isPartialByRoo
 	if object == nil {
 		return
 	}
+	type origin struct {
+		JobID       string `json:"job_id"`
+		SourceID    string `json:"source_id"`
+		SelectionID string `json:"selection_id"`
+	}
 	var marker struct {
-		JobID     string `json:"job_id"`
-		IsPartial bool   `json:"partial"`
+		origin
+		IsPartial  bool     `json:"partial"`
+		Unfinished []origin `json:"unfinished_deliveries"`
 	}
 	if err := json.Unmarshal(object.Content, &marker); err != nil {
 		w.model.AddViolation("invalid marker", "%s: %v", root, err)
 	} else if marker.JobID == job.GetId() {
 		isPartialByRoot[root] = marker.IsPartial
+		coversSource := marker.SelectionID == "" && len(job.GetSpec().GetSelection().GetDirectories()) == 0 &&
+			!slices.ContainsFunc(job.GetDestinations(),
+				func(progress *hopcopyv1.DestinationProgress) bool { return progress.GetCounts().GetDeferred() > 0 })
+		if coversSource &&
+			slices.ContainsFunc(marker.Unfinished, func(o origin) bool { return o.SourceID == marker.SourceID }) {
+			w.model.AddViolation("unfinished job after its completion", "%s names %v", root, marker.Unfinished)
+		}
 	}
 }
 

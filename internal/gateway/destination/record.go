@@ -39,7 +39,7 @@ func (f *finisher) sealReceipts(ctx context.Context) error {
 	steps.Go(func() error { return f.revokeScopes(ctx, scope.formatDataID) })
 	steps.Go(func() (err error) {
 		if err = announceChange(ctx, f.target, f.writer, f.owner); err == nil {
-			unfinished, err = receipt.ResolveUnfinished(ctx, f.target, f.writers.origin, f.leavesKeys())
+			unfinished, err = receipt.ResolveUnfinished(ctx, f.target, f.writers.origin, f.task.GetHasDeferrals())
 		}
 		return err
 	})
@@ -79,11 +79,6 @@ func (f *finisher) sealReceipts(ctx context.Context) error {
 		f.warnOfCompactionFailure(err)
 	}
 	return nil
-}
-
-// leavesKeys reports whether the job may leave a selected key of the source to a later job.
-func (f *finisher) leavesKeys() bool {
-	return f.task.GetHasDeferrals() || f.config.Assignment.GetSpec().GetSelection().GetCompleteOnly()
 }
 
 func (f *finisher) warnOfCompactionFailure(err error) {
@@ -160,7 +155,7 @@ func (f *finisher) recordCompletion(ctx context.Context) error {
 	origin := f.writers.origin
 	var unfinished []receipt.Origin
 	if f.state.HasUnfinished {
-		if unfinished, err = receipt.ResolveUnfinished(ctx, f.target, origin, f.leavesKeys()); err != nil {
+		if unfinished, err = receipt.ResolveUnfinished(ctx, f.target, origin, f.task.GetHasDeferrals()); err != nil {
 			return err
 		}
 	}
@@ -168,7 +163,7 @@ func (f *finisher) recordCompletion(ctx context.Context) error {
 	var search errgroup.Group
 	search.Go(func() error { return table.FindRetiredRanges(ctx) })
 	deliveryErr := table.NewRecordWriter(origin.JobID).WriteSummary(ctx, f.state.Record, &delivery)
-	if deliveryErr == nil && f.leavesKeys() && f.pass.GetNumber() > 1 {
+	if deliveryErr == nil && f.task.GetHasDeferrals() && f.pass.GetNumber() > 1 {
 		deliveryErr = receipt.KeepAsWriter(ctx, f.target, &delivery)
 	}
 	err = search.Wait()
@@ -184,7 +179,8 @@ func (f *finisher) recordCompletion(ctx context.Context) error {
 	f.completion = &receipt.Marker{
 		Origin: origin, Pass: f.pass.GetNumber(),
 		Objects: f.task.GetTotal().GetObjects(), Bytes: units.Bytes(f.task.GetTotal().GetBytes()),
-		IsPartial:    origin.SelectionID != "" || !f.writers.isWholeRoot() || f.task.GetHasOmissions() || f.leavesKeys(),
+		IsPartial: origin.SelectionID != "" || !f.writers.isWholeRoot() || f.task.GetHasOmissions() ||
+			f.config.Assignment.GetSpec().GetSelection().GetCompleteOnly(),
 		DeliversOnce: f.policy.DeliversOnce, DeliveryDigest: delivery.Digest, Unfinished: unfinished,
 	}
 	if f.completion.ReceiptFileCounts = table.CountJobFiles(origin.JobID); f.writers.isWholeRoot() {
