@@ -264,11 +264,27 @@ func (s *scheduler) assignRoute(request routeRequest, now time.Time) (*route, ti
 	}
 	if request.remainingBytes > 0 && len(planned) > 0 {
 		// The latency of a route says nothing about a multiple of its rate, so the last chunks do not probe that.
-		candidates = slices.DeleteFunc(planned,
-			func(r *route) bool { return r.spare.bytesPerSecond > r.planned.bytesPerSecond })
+		speedup := s.computeSpeedup(planned)
+		candidates = slices.DeleteFunc(planned, func(r *route) bool {
+			return r.planned.bytesPerSecond+r.spare.bytesPerSecond > 2*speedup*r.planned.bytesPerSecond
+		})
 	}
 	r, spareDelay := s.assignSpareRate(candidates, request, now)
 	return r, min(plannedDelay, spareDelay)
+}
+
+// computeSpeedup returns the factor by which all planned routes of one demand may exceed their rates on the capacity
+// of the other demands. That is no probe, and the last chunks of a small demand need it if few sources hold them.
+// See journal/watch.md.
+func (s *scheduler) computeSpeedup(planned []*route) float64 {
+	if !slices.ContainsFunc(s.routes, func(r *route) bool { return r.demandMask != planned[0].demandMask }) {
+		return 1
+	}
+	speedup := math.Inf(1)
+	for _, r := range planned {
+		speedup = min(speedup, 1+r.spare.bytesPerSecond/r.planned.bytesPerSecond)
+	}
+	return speedup
 }
 
 // assignSpareRate selects the cheapest route whose path drains more than it is owed.

@@ -136,3 +136,24 @@ func TestDemandWithoutItsOwnRouteTakesTheSharedOne(t *testing.T) {
 		require.Equal(t, expectedMask, candidates[0].demandMask)
 	}
 }
+
+func TestLastChunksOfASmallDemandUseTheCapacityOfTheOthers(t *testing.T) {
+	small, thin := newRoute(1e-6, 0b01, "source>east"), newRoute(1e-9, 0b01, "source>relay>east")
+	small.MaxGbps, thin.MaxGbps = 1, 1
+	var s scheduler
+	now := time.Unix(0, 0)
+	s.setRoutes(newTestView([]string{"east", "west"}, small, thin, newRoute(1, 0b10, "source>west")), now)
+	for _, r := range s.routes {
+		r.planned.tokens = 0
+	}
+	request := routeRequest{demandMask: 0b01, size: float64(testChunkBytes), remainingBytes: 1, hasSurplus: true}
+	assignedCount := 0
+	for ; ; assignedCount++ {
+		assigned, _ := s.assignRoute(request, now.Add(time.Second))
+		if assigned == nil {
+			break
+		}
+		require.Equal(t, "east", assigned.tree.children[0].region)
+	}
+	require.Positive(t, assignedCount)
+}
