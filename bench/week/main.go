@@ -80,7 +80,11 @@ func runWeek(ctx context.Context, site *week.Site) error {
 		fmt.Printf("percentile %d: %.2f times its bound; %s of %v arrived after %.2f s, bound %.2f s\n", percentile,
 			computeRatio(arrival), arrival.Run, arrival.Size, arrival.Latency.Seconds(), arrival.Bound.Seconds())
 	}
+	lateCount := 0
 	for _, arrival := range report.Arrivals {
+		if arrival.Latency > arrival.Bound {
+			lateCount++
+		}
 		if job := arrival.Job; isVerbose && arrival.Latency > arrival.Bound {
 			fmt.Printf(
 				"%s: %v after %.2f s, bound %.2f s; %s has %v and took %.2f s, quoted %.2f s on %v\n",
@@ -99,6 +103,7 @@ func runWeek(ctx context.Context, site *week.Site) error {
 			}
 		}
 	}
+	fmt.Printf("%d runs missed their bounds\n", lateCount)
 	invoice := report.Invoice
 	fmt.Printf("watch: invoice $%.5f, of which egress $%.5f and %d VMs $%.5f; their minimum billing $%.5f; ledger $%.5f\n",
 		invoice.TotalUSD, invoice.EgressUSD, invoice.VMCount, invoice.VMUSD, report.MinBillingUSD, spentUSD)

@@ -1,6 +1,8 @@
 package cloud
 
 import (
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -28,16 +30,23 @@ func TestWatchRentsACoordinatorOnlyWhileARunIsInFlight(t *testing.T) {
 	watch = f.cli.StartCommand(f.ctx, arguments...)
 	var jobs []harness.Job
 	waitForJobs := func(count int) {
-		f.waitUntil("the jobs have stopped and no VM is left", func() bool {
+		f.waitUntil("the last job is done and no VM is left", func() bool {
 			if len(f.listExistingVMs()) > 0 {
 				return false
 			}
 			jobs = fetchDocument[harness.JobList](f, 0, "job", "list").Jobs
-			return len(jobs) >= count && jobs[count-1].HasStopped() && len(f.listExistingVMs()) == 0
+			return len(jobs) >= count && jobs[count-1].State == "done" && len(f.listExistingVMs()) == 0
 		})
 	}
 	waitForJobs(2)
 	f.runRclone("touch", "s3:bucket/run44/done")
+	f.waitUntil("the third job has a gateway", func() bool {
+		return slices.ContainsFunc(
+			f.listExistingVMs(),
+			func(vm fakecloud.VM) bool { return strings.HasPrefix(vm.Name, "gw-") },
+		)
+	})
+	f.applyToCoordinators((*fakecloud.Cloud).DestroyVM)
 	waitForJobs(3)
 	require.NoError(t, watch.Process.Signal(syscall.SIGTERM))
 	result := watch.WaitForResult()

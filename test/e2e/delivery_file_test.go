@@ -2,6 +2,9 @@ package e2e
 
 import (
 	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"testing"
@@ -30,6 +33,13 @@ filter = %s
 
 func TestDeliveryFileNamesAndRestrictsThePartners(t *testing.T) {
 	f := newFixture(t)
+	bodies := make(chan string, 10)
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		bodies <- string(body)
+	}))
+	defer server.Close()
+	address := f.startCluster("--webhook", server.URL).Nodes[0].Address
 	f.writeSourceKeys("run/S1/reads", "run/S2/reads", "run/tmp/reads")
 	path := f.writeDeliveryFile(`exclude = ["tmp/"]`, `["+ S1/", "- **"]`)
 	job := fetchDocument[harness.Job](f, 0, "cp", "--delivery", path, "--max-cost", "2")
@@ -40,6 +50,9 @@ func TestDeliveryFileNamesAndRestrictsThePartners(t *testing.T) {
 	}
 	require.NoDirExists(t, filepath.Join(f.destinations[1], "run/S2"))
 	require.Contains(t, f.cli.RunCommand(f.ctx, "job", "status", job.ID).Stdout, "seoul (azure:east=")
+	require.Contains(t, <-bodies, `{"name":"seoul","is_complete":true,"objects_verified":1,"objects_failed":0}`)
+	caller := httpCaller{f: f, address: address, credentialsPEM: f.readStateFile("client.pem")}
+	require.Contains(t, caller.requireStatus(http.StatusOK, "/metrics", ""), `partner="seoul",region="azure:east"} 1`)
 
 	f.destinations[1] += "-new"
 	path = f.writeDeliveryFile("", `["+ **"]`)
