@@ -131,13 +131,8 @@ func runYear(ctx context.Context, site *week.Site) error {
 			if err != nil {
 				return err
 			}
-			pollSeconds, jobSeconds = append(
-				pollSeconds,
-				timing.FirstPoll.Seconds(),
-			), append(
-				jobSeconds,
-				timing.Job.ElapsedSeconds,
-			)
+			pollSeconds = append(pollSeconds, timing.FirstPoll.Seconds())
+			jobSeconds = append(jobSeconds, timing.Job.ElapsedSeconds)
 		}
 		fmt.Printf("%s: first poll %s\n%[1]s: job %[3]s\n",
 			label, testbed.SummarizeSeconds(pollSeconds), testbed.SummarizeSeconds(jobSeconds))

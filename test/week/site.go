@@ -129,7 +129,8 @@ func (s *Site) startBucketServer(ctx context.Context) error {
 		return err
 	}
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: server.Address})
-	proxy.Transport = &http.Transport{MaxIdleConnsPerHost: 256, DisableCompression: true}
+	// Without MaxConnsPerHost, the 100 gateways of a backlog exhaust the file descriptors of this process.
+	proxy.Transport = &http.Transport{MaxConnsPerHost: 256, MaxIdleConnsPerHost: 256, DisableCompression: true}
 	proxy.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
 	delayed := &http.Server{Handler: http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		time.Sleep(s.StoreLatency)
