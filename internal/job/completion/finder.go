@@ -1,4 +1,4 @@
-// Package completion finds the sentinels that mark a directory of a source as complete. See journal/watch.md.
+// Package completion finds the sentinels that mark a directory of a source as complete. See journal/complete-only.md.
 package completion
 
 import (

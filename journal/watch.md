@@ -1,0 +1,51 @@
+# The watch
+
+## Problem
+
+A run that finishes on Monday waited for Friday's batch. A timer with `--complete-only` would rent VMs and list a year of runs at
+thirteen stores for each poll. The watch must know what is delivered without a job, and without state on its own machine.
+
+## The record of delivered directories
+
+| Option | Why not |
+|---|---|
+| The sentinel at each destination | Twelve lookups per run, and a partner may remove it. It does not show the filter |
+| The cluster's job table | Old jobs are pruned, and a rented cluster has no coordinator between jobs |
+| The sender's record of keys | Its size is that of all objects, not of the directories |
+| An index that the coordinator writes when a job ends | A second write beside the job's end, which a crash can separate from it |
+| **One file per source, destination and filter, derived from job status by each reader** | |
+
+Each file names the submit time up to which it covers the jobs, so a lost or overwritten update is derived again. A directory counts only
+at a destination that is complete and has no deferred key, in a job that is no longer active. An idle poll reads none of this: with 1,500
+delivered runs it makes four requests to the source, and none to the cluster.
+
+## Money
+
+A job used to reserve its whole cap, so a cap that fits the largest run let few small ones run at once. Lowering each cap to its quote
+would pause a job at its first lost VM. With `reserves_quote`, a job reserves its quote, and takes more only from what no other job has reserved.
+
+## Batches and retries
+
+Runs that are ready at one poll share a job only while that saves each 5% of its cost, so no small run waits for a large one.
+A failed job is divided by the destinations and directories that its status names, and otherwise in halves.
+Backlogs and retries have eight job slots of their own. A job that waits out an outage occupies none, or one partner's outage would stop the others.
+
+## Latency
+
+`bench/week` runs about 20 times faster than a real week: boots take 2 s and polls 1 s. The product's own fixed delays do not shrink
+with it, and about three jobs overlap where a real week has 0.2. The first week had two causes of delay in the product:
+
+1. A job with sentinels waited for the next whole second before its listing, also when one had begun since its submit.
+2. One partner's subset often lies on one of eight source gateways, which has an eighth of that demand's planned rate. The rule against
+   probing with the last chunks kept it at that rate while all other demands were done. It may now use their capacity.
+
+One run of 33 MB for twelve partners, with a bound of 7.0 s, alternating on 8 cores:
+
+| Seed | Before 2 | After |
+|---|---|---|
+| 3 | 10.35 s | 10.27 s |
+| 4 | 14.67 s | 8.62 s |
+| 5 | 11.44 s | 11.02 s |
+
+It removes the outlier and little else. The rest is the plan's solve, the pacer's ramp, the synced writes of grants and spend marks,
+and the round trips for receipts and sentinels. A run of 150 MB took 14.29 s against a bound of 14.10 s.
