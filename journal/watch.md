@@ -35,11 +35,12 @@ Backlogs and retries have eight job slots of their own. A job that waits out an 
 `bench/week` runs about 20 times faster than a real week: boots take 2 s and polls 1 s. The product's own fixed delays do not shrink
 with it, and about three jobs overlap where a real week has 0.2. The first week had two causes of delay in the product:
 
-1. A job with sentinels waited for the next whole second before its listing, also when one had begun since its submit.
+1. A job with sentinels waits for the next whole second before its listing. Skipping that if one had begun since the submit was tried and
+   reverted: it deferred sentinels that were written before the listing.
 2. One partner's subset often lies on one of eight source gateways, which has an eighth of that demand's planned rate. The rule against
    probing with the last chunks kept it at that rate while all other demands were done. It may now use their capacity.
 
-One run of 33 MB for twelve partners, with a bound of 7.0 s, alternating on 8 cores:
+One run of 33 MB for twelve partners, with a bound of 7.0 s, alternating on 8 cores. Both sides skipped the wait, which averages 0.5 s:
 
 | Seed | Before 2 | After |
 |---|---|---|
