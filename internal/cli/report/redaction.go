@@ -2,6 +2,7 @@ package report
 
 import (
 	"context"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -51,19 +52,24 @@ func HideOtherDestinations(job *hopcopyv1.Job, reportedIndexes []int) *hopcopyv1
 	return shown
 }
 
-// HideOtherCauses removes each cause that contains the URL of a destination of job outside reportedIndexes.
+// partnerListPattern matches the result of JobSpec.FormatDestinations.
+var partnerListPattern = regexp.MustCompile(`\bpartners? ((?:[^ ,]+, )*[^ ,:]+)`)
+
+// HideOtherCauses removes each cause with the URL or the partner of a destination of job outside reportedIndexes.
 func HideOtherCauses(
 	objects pipeline.Stream[[]Result], job *hopcopyv1.Job, reportedIndexes []int,
 ) pipeline.Stream[[]Result] {
-	var reportedURLs, otherURLs []string
+	var reportedURLs, otherURLs, otherPartners []string
 	for index, location := range job.GetSpec().GetDestinations() {
 		if slices.Contains(reportedIndexes, index) {
 			reportedURLs = append(reportedURLs, location.GetUrl())
 		} else {
-			otherURLs = append(otherURLs, location.GetUrl())
+			otherURLs, otherPartners = append(otherURLs, location.GetUrl()), append(otherPartners, location.GetPartner())
 		}
 	}
-	isHidden := func(cause string) bool { return containsOtherURL(cause, reportedURLs, otherURLs) }
+	isHidden := func(cause string) bool {
+		return containsOtherURL(cause, reportedURLs, otherURLs) || containsPartner(cause, otherPartners)
+	}
 	return func(ctx context.Context, emit func([]Result) error) error {
 		return objects(ctx, func(results []Result) error {
 			for index := range results {
@@ -78,6 +84,17 @@ func HideOtherCauses(
 			return emit(results)
 		})
 	}
+}
+
+func containsPartner(text string, partners []string) bool {
+	for _, match := range partnerListPattern.FindAllStringSubmatch(text, -1) {
+		for name := range strings.SplitSeq(match[1], ", ") {
+			if slices.Contains(partners, name) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // containsOtherURL ignores an occurrence of one of otherURLs within one of reportedURLs.

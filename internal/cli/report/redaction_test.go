@@ -24,3 +24,20 @@ func TestCauseThatNamesAnotherDestinationIsHidden(t *testing.T) {
 		require.Equal(t, expected, actual)
 	}
 }
+
+func TestCauseThatNamesAnotherPartnerIsHidden(t *testing.T) {
+	job := &hopcopyv1.Job{Spec: &hopcopyv1.JobSpec{
+		Destinations: []*hopcopyv1.Location{{Url: "s3://a", Partner: "seoul-2"}, {Url: "s3://b", Partner: "seoul"}},
+	}}
+	for cause, isHidden := range map[string]bool{
+		"partner seoul-2 has other content":          false,
+		"partner seoul has other content":            true,
+		"partners seoul-2, seoul have other content": true,
+	} {
+		objects := HideOtherCauses(pipeline.StreamSlice([][]Result{{{Cause: cause}}}), job, []int{0})
+		require.NoError(t, VisitResults(t.Context(), objects, func(result Result) error {
+			require.Equal(t, isHidden, result.Cause == hiddenCause, cause)
+			return nil
+		}))
+	}
+}

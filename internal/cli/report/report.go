@@ -150,7 +150,7 @@ func joinReceipts(
 	ctx context.Context, job *hopcopyv1.Job, work store.Metadata, destinations []destination, emit func([]Result) error,
 ) error {
 	passes := migration.OpenManifest(work, job.GetId(), len(job.GetSpec().GetDestinations()))
-	passes.Uncounted, passes.Destinations = job.GetUncountedSegments(), job.GetDestinations()
+	passes.Uncounted, passes.Destinations, passes.Spec = job.GetUncountedSegments(), job.GetDestinations(), job.GetSpec()
 	segments := passes.StreamPass(job.GetPass())
 	if job.GetState() != hopcopyv1.JobState_JOB_STATE_DONE {
 		segments = omitUncounted(job, passes.StreamUntilGap(job.GetPass()))

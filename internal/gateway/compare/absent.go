@@ -196,14 +196,14 @@ func (m *absentMerger) appendAbsent(ctx context.Context, key, nextKey string, re
 	}
 	for index, decided := range entry.Decisions {
 		if decided.Reason == decision.PossibleOriginal {
-			m.warnOnce(nil, "--delete keeps objects at destination %d, such as %q, because the source has a %s directory "+
+			m.warnOnce(nil, "--delete keeps objects at %s, such as %q, because the source has a %s directory "+
 				"in or above theirs, and so is itself a copy; if they are no originals, add --existing replace",
-				index+1, key, store.MetadataDirectory)
+				m.spec.FormatDestination(index), key, store.MetadataDirectory)
 		} else if decided.Action == decision.Delete && records[index].hasUnknownMount {
 			decideRemoval(1<<index, decision.SourceUnmounted)
-			m.warnOnce(index, "--delete keeps %q and any other copy at destination %d whose job has no record of the "+
+			m.warnOnce(index, "--delete keeps %q and any other copy at %s whose job has no record of the "+
 				"source's mounts there, as after an upgrade, so one may be missing; check that every file system of the "+
-				"source is mounted, and repeat the command once with --confirm-mounts", key, index+1)
+				"source is mounted, and repeat the command once with --confirm-mounts", key, m.spec.FormatDestination(index))
 		}
 	}
 	if entry.IsSelected() {

@@ -84,7 +84,9 @@ func (r *Reconciler) failOverflowingKeys(batches pipeline.Stream[[]manifest.Entr
 			request := &wire.InspectObjectsRequest{Segment: manifest.EncodeEntries(nil), CheckOnly: true}
 			response, err := r.destinations[index].InspectObjects(ctx, request)
 			if err == nil && response.FreeBytes != nil {
-				budgets[index] = spaceBudget{isLimited: true, freeBytes: units.Bytes(*response.FreeBytes)}
+				budgets[index] = spaceBudget{
+					destinationName: r.spec.FormatDestination(index), isLimited: true, freeBytes: units.Bytes(*response.FreeBytes),
+				}
 			}
 			return err
 		})
@@ -103,8 +105,9 @@ func (r *Reconciler) failOverflowingKeys(batches pipeline.Stream[[]manifest.Entr
 }
 
 type spaceBudget struct {
-	isLimited bool
-	freeBytes units.Bytes
+	destinationName string
+	isLimited       bool
+	freeBytes       units.Bytes
 	// newBytes omits replacements, each of which needs its space only until it has freed that of the previous version.
 	newBytes units.Bytes
 }
@@ -116,8 +119,8 @@ func (b *spaceBudget) addEntry(entry *manifest.Entry, destinationIndex int) {
 	}
 	if b.isLimited && neededBytes > b.freeBytes {
 		b.isLimited = false
-		cause := fmt.Sprintf("the copy cannot fit: destination %d has %v free, and needs %v up to this key",
-			destinationIndex+1, b.freeBytes, neededBytes)
+		cause := fmt.Sprintf("the copy cannot fit: %s has %v free, and needs %v up to this key",
+			b.destinationName, b.freeBytes, neededBytes)
 		entry.FailDestinations(1<<destinationIndex, decision.Rejected, cause)
 	}
 }

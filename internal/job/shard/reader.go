@@ -26,6 +26,8 @@ type Reader struct {
 	Uncounted []*hopcopyv1.SegmentRange
 	// Destinations is Job.destinations. The streams omit the failures of their interrupted segments.
 	Destinations []*hopcopyv1.DestinationProgress
+	// Spec gives the partners' names to the causes of failures. It may be nil.
+	Spec *hopcopyv1.JobSpec
 }
 
 // StreamPass streams the segments of a pass in index order, with the failures of their tasks.
@@ -82,7 +84,7 @@ func (r Reader) streamFiles(files []indexedFiles) pipeline.Stream[manifest.Segme
 		for i := 0; i < len(file.failureNames) && err == nil; i++ {
 			var failures manifest.Segment
 			failures, err = manifest.ReadFile(ctx, r.Work, file.failureNames[i], nil, r.Decode)
-			mergeFailures(segment.Entries, failures.Entries, r.getInterruptedMask(file.index))
+			r.mergeFailures(segment.Entries, failures.Entries, r.getInterruptedMask(file.index))
 		}
 		return segment, err
 	})
@@ -99,12 +101,13 @@ func (r Reader) getInterruptedMask(segmentIndex uint64) (mask uint32) {
 }
 
 // mergeFailures fails the work of entries where failed says so, except in ignoredMask. Both are in key order.
-func mergeFailures(entries, failed []manifest.Entry, ignoredMask uint32) {
+func (r Reader) mergeFailures(entries, failed []manifest.Entry, ignoredMask uint32) {
 	for i := 0; i < len(entries) && len(failed) > 0; i++ {
 		if entry := &entries[i]; entry.Key == failed[0].Key && entry.Role != manifest.RoleAbsent {
 			mask := failed[0].GetMask(decision.Fail) & entry.SelectMask(decision.Working) &^ ignoredMask
 			for index := range bitmask.IterateIndexes(mask) {
-				entry.FailDestinations(1<<index, decision.TransferFailure, failed[0].Decisions[index].DescribeFailure(nil, index))
+				cause := failed[0].Decisions[index].DescribeFailure(r.Spec, index)
+				entry.FailDestinations(1<<index, decision.TransferFailure, cause)
 			}
 			failed = failed[1:]
 		}
