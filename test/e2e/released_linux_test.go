@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"bytes"
 	"os"
 	"path/filepath"
 	"strings"
@@ -168,7 +167,7 @@ func TestReleasedJobResendsOnlyItsLostRanges(t *testing.T) {
 		require.Positive(t, lostRangeCount, "the fixture holds no segment of a lost range")
 		paused := readReleasedOutput[harness.Job](f, "lost-parts-status")
 		f.requireReleasedOutput("lost-parts-status", "job", "status", paused.ID)
-		f.requireStagedBytesKept(paused, "lost-source", paused.Destinations[0].BytesDelivered, "lost-parts")
+		f.requireStagedBytesKept(paused, "lost-parts")
 	})
 }
 
@@ -178,7 +177,7 @@ func TestReleasedBucketJobResumesFromItsStagedParts(t *testing.T) {
 		f.restoreCluster()
 		paused := readReleasedOutput[harness.Job](f, "bucket-status")
 		f.requireReleasedOutput("bucket-status", "job", "status", paused.ID)
-		f.requireStagedBytesKept(paused, "source", paused.BytesTotal, "s3/data/copy", "from-bucket")
+		f.requireStagedBytesKept(paused, "s3/data/copy", "from-bucket")
 	})
 }
 
@@ -187,50 +186,32 @@ func TestReleasedSpendMarkRestoresThePartSize(t *testing.T) {
 		f.startBucketServer()
 		f.restoreClusterWithoutJobs()
 		paused := readReleasedOutput[harness.Job](f, "bucket-status")
-		f.requireStagedBytesKept(paused, "source", paused.BytesTotal, "s3/data/copy", "from-bucket")
+		f.requireStagedBytesKept(paused, "s3/data/copy", "from-bucket")
 	})
 }
 
-// requireStagedBytesKept resumes a job that copies the S3 object "multipart" below sourcePrefix, and requires that
-// exactly stagedBytes of the copy in each of destinationDirectories are not sent again.
-func (f releasedFixture) requireStagedBytesKept(
-	paused harness.Job, sourcePrefix string, stagedBytes int64, destinationDirectories ...string,
-) {
-	if f.commit != "c4617ce" { // The later releases' versions and CRC records would reveal the edit below.
-		f.requireResumedWithoutStagedBytes(paused, destinationDirectories)
-		return
-	}
-	// The server keeps the ETag, so only a part that is sent again gets this content. The staged parts hold zeros.
-	require.NoError(f.t, os.WriteFile(filepath.Join(f.root, "s3/data", sourcePrefix, "multipart"),
-		bytes.Repeat([]byte{1}, int(paused.BytesTotal)), 0))
-	// With the server's CRC of the zeros, the job would refuse to publish that mix.
-	require.NoError(f.t, unix.Removexattr(filepath.Join(f.root, "s3/data", sourcePrefix, "multipart"), "user.checksums"))
-	f.requireWithinCap(fetchDocument[harness.Job](f.fixture, 0, "job", "resume", paused.ID))
-	for _, directory := range destinationDirectories {
-		f.requireOneVerifiedObject(directory)
-		content, err := os.ReadFile(filepath.Join(f.root, directory, "multipart"))
-		require.NoError(f.t, err)
-		require.EqualValues(f.t, stagedBytes, bytes.Count(content, []byte{0}), directory)
-	}
-}
-
-// requireResumedWithoutStagedBytes allows the framing, and the part that was in flight at the pause.
-func (f releasedFixture) requireResumedWithoutStagedBytes(paused harness.Job, destinationDirectories []string) {
-	sumLinkBytes := func() (total int64) {
-		type report struct {
-			Bill struct{ Links []struct{ Bytes int64 } }
+// requireStagedBytesKept resumes a job that copies one S3 object, and requires that the source sends only the bytes
+// that the last of destinationDirectories lacks.
+func (f releasedFixture) requireStagedBytesKept(paused harness.Job, destinationDirectories ...string) {
+	const maxFramingBytes = 512 << 10
+	sumSentBytes := func() (total int64) {
+		type link struct {
+			Src, Dst     string
+			PayloadBytes int64 `json:"payload_bytes"`
 		}
-		for _, link := range fetchDocument[report](f.fixture, 0, "job", "report", paused.ID, "--format", "bill").Bill.Links {
-			total += link.Bytes
+		report := fetchDocument[struct{ Bill struct{ Links []link } }](f.fixture, 0,
+			"job", "report", paused.ID, "--format", "bill")
+		for _, link := range report.Bill.Links {
+			if link.Src == sourceRegion && link.Dst != "control" {
+				total += link.PayloadBytes
+			}
 		}
 		return total
 	}
-	previousBytes := sumLinkBytes()
+	previousBytes := sumSentBytes()
 	f.requireWithinCap(fetchDocument[harness.Job](f.fixture, 0, "job", "resume", paused.ID))
-	stagedBytes := paused.Destinations[len(paused.Destinations)-1].BytesDelivered
-	sentBytes := sumLinkBytes() - previousBytes
-	require.Positive(f.t, sentBytes)
-	require.Less(f.t, sentBytes, paused.BytesTotal-stagedBytes/2)
+	missingBytes := paused.BytesTotal - paused.Destinations[len(paused.Destinations)-1].BytesDelivered
+	require.InDelta(f.t, missingBytes, sumSentBytes()-previousBytes, maxFramingBytes)
 	for _, directory := range destinationDirectories {
 		f.requireOneVerifiedObject(directory)
 	}

@@ -91,19 +91,24 @@ func (w *world) checkSendersRecord(ended endedJob) {
 				w.model.AddViolation("change without history", "%s got content %q", change.path, change.content)
 			}
 		}
-		for changed, reported := range ended.rows {
-			status := report.Status(reported.Status)
-			isChange := status == report.StatusCopied || status == report.StatusReused || status == report.StatusAdopted ||
-				status == report.StatusDeleted
-			if isChange && !slices.ContainsFunc(rowsByPath[changed], func(row record.Row) bool {
-				// A deletion precedes its record, and only a later listing confirms one whose reply was lost.
-				mayBeUnconfirmed := status == report.StatusDeleted && ended.job.GetState() != hopcopyv1.JobState_JOB_STATE_DONE
-				return (row.Change.IsConfirmed() || mayBeUnconfirmed) && row.Change.IsDeletion() == (status == report.StatusDeleted)
-			}) {
-				w.model.AddViolation("report without history", "%s is %s", changed, status)
-			}
-		}
+		w.compareRecordWithReport(ended, rowsByPath)
 	})
+}
+
+// compareRecordWithReport requires the lock of the buckets.
+func (w *world) compareRecordWithReport(ended endedJob, rowsByPath map[history.Path][]record.Row) {
+	for changed, reported := range ended.rows {
+		status := report.Status(reported.Status)
+		isChange := status == report.StatusCopied || status == report.StatusReused || status == report.StatusAdopted ||
+			status == report.StatusDeleted
+		if isChange && !slices.ContainsFunc(rowsByPath[changed], func(row record.Row) bool {
+			// A deletion precedes its record, and only a later listing confirms one whose reply was lost.
+			mayBeUnconfirmed := status == report.StatusDeleted && ended.job.GetState() != hopcopyv1.JobState_JOB_STATE_DONE
+			return (row.Change.IsConfirmed() || mayBeUnconfirmed) && row.Change.IsDeletion() == (status == report.StatusDeleted)
+		}) {
+			w.model.AddViolation("report without history", "%s is %s", changed, status)
+		}
+	}
 }
 
 func (w *world) getRowContent(row record.Row) history.Content {
