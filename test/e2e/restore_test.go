@@ -108,6 +108,11 @@ func TestQuoteStatesTheFeesAndTheWaitOfArchivedObjects(t *testing.T) {
 	requireQuote(quoted, expected[1])
 	require.EqualValues(t, 3, quoted.Destinations[0].ObjectsNeeded)
 
+	text := f.readOutput(0, "job", "status", quoted.ID)
+	require.Regexp(t, `Archived +2 objects \(4 MB\)`, text)
+	require.Regexp(t, `standard restore .* in fees and 12h\S* of waiting`, text)
+	f.requireCopyError("--restore-tier needs --archived restore", f.buildCopyArguments("--restore-tier", "bulk")[1:]...)
+
 	late := f.runCopy(3, "--max-cost", "1", "--archived", "restore", "--deadline", "24h")
 	require.Contains(t, late.Reason, "deadline")
 	refused := f.runCopy(3, "--max-cost", "0.001", "--archived", "restore")

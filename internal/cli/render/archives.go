@@ -68,9 +68,12 @@ func printArchives(output io.Writer, job *hopcopyv1.Job) {
 	if len(plans) == 0 {
 		return
 	}
-	objectCount, byteCount := hopcopyv1.SumOfflineVolumes(job.GetArchives())
-	fmt.Fprintf(output, "Archived\t%s (%v) cannot be read without a restore\n",
-		FormatObjectCount(objectCount), units.Bytes(byteCount))
+	if objectCount, byteCount := hopcopyv1.SumOfflineVolumes(job.GetArchives()); objectCount > 0 {
+		fmt.Fprintf(output, "Archived\t%s (%v) cannot be read without a restore\n",
+			FormatObjectCount(objectCount), units.Bytes(byteCount))
+	} else {
+		fmt.Fprintln(output, "Archived\tno object awaits a restore")
+	}
 	for i, plan := range plans {
 		fmt.Fprintf(output, "  %s restore\t%s (%v): up to %v in fees and %s of waiting, with copies for %d d; ",
 			tiers[i].Name(), FormatObjectCount(plan.Objects), units.Bytes(plan.Bytes), units.Money(plan.FeeNanodollars),

@@ -167,7 +167,7 @@ func (m *rangeMatcher) matchEntries(ctx context.Context, matched *keyRange) erro
 		source := computeFingerprint(m.Salt, &entry.Object, entry.Version)
 		state := m.classifySource(entry)
 		var archivedDecisions []decision.Decision
-		if state != decision.SourceRecent && m.needsTier(entry) {
+		if (state == decision.SourcePresent || state == decision.SourceArchived) && m.needsTier(entry) {
 			state = decision.SourcePresent
 			archivedDecisions = slices.Clone(entry.Decisions)
 			tiered = append(tiered, tieredEntry{entry, archivedDecisions})

@@ -2,6 +2,7 @@ package compare
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"testing"
@@ -58,4 +59,24 @@ func TestRestoresKeepToTheProvidersRateAndServeOnlyListedDestinations(t *testing
 			require.LessOrEqual(t, count, maxRequestsPerSecond)
 		}
 	})
+}
+
+// A boundedStore rejects each object above store.PortableObjectBytes.
+type boundedStore struct{ store.Store }
+
+func (boundedStore) CheckObject(object store.Object) error {
+	if object.Size > store.PortableObjectBytes {
+		return &store.ObjectError{Key: object.Key, Err: errors.New("too large")}
+	}
+	return nil
+}
+
+func TestArchivedObjectFailsBeforeItsRestoreWhereItCannotFit(t *testing.T) {
+	f := newFixture(t)
+	f.destinations[0].inventoryServer.destination = boundedStore{f.destinations[0].Store}
+	deferred := decision.Decision{Action: decision.Defer, Reason: decision.Archived}
+	entries := []manifest.Entry{manifest.BuildKeyEntry("large", manifest.RoleWhole, deferred, deferred)}
+	entries[0].Size, entries[0].Length = store.PortableObjectBytes+1, store.PortableObjectBytes+1
+	require.NoError(t, f.newReconciler().failOversizeObjects(t.Context(), entries, true))
+	require.Equal(t, []uint32{0b01, 0b10}, []uint32{entries[0].GetMask(decision.Fail), findArchivedMask(&entries[0])})
 }

@@ -173,7 +173,7 @@ func Run(ctx context.Context, config Config) (final *wire.ListCheckpoint, err er
 	ranges := pipeline.Map(matched, config.scaleWindow(maxPendingRangeCount),
 		func(ctx context.Context, matched *keyRange) (_ *keyRange, err error) {
 			if err = config.reconcileRange(ctx, reconciler, matched); err == nil {
-				err = reconciler.failOversizeObjects(ctx, matched.entries)
+				err = reconciler.failOversizeObjects(ctx, matched.entries, config.selection.RestoresArchives())
 			}
 			if err == nil {
 				err = config.omitDirectoryMarkers(ctx, reconciler, matched)

@@ -9,13 +9,17 @@ import (
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// failOversizeObjects fails each entry at the destinations that cannot hold its size, so that it is not quoted there.
-func (r *Reconciler) failOversizeObjects(ctx context.Context, entries []manifest.Entry) error {
+// failOversizeObjects fails each entry at the destinations that cannot hold its size, so that it is neither quoted nor
+// restored for them.
+func (r *Reconciler) failOversizeObjects(ctx context.Context, entries []manifest.Entry, restoresArchives bool) error {
 	var masks []uint32
 	for i := range entries {
 		if entries[i].Size > store.PortableObjectBytes {
 			masks = append(masks, make([]uint32, len(entries)-len(masks))...)
 			masks[i] = entries[i].GetNeedMask()
+			if restoresArchives {
+				masks[i] |= findArchivedMask(&entries[i])
+			}
 		}
 	}
 	if masks == nil {
