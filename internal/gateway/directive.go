@@ -35,6 +35,9 @@ func (g *gateway) applyDirective(directive *wire.Directive) {
 		g.stop(fmt.Errorf("invalid assignment: %w", err))
 		return
 	}
+	if g.roles != nil && g.roles.source != nil {
+		g.roles.source.SetAutonomy(directive.GetAutonomy())
+	}
 	for _, task := range directive.GetTasks() {
 		if g.tasks.claimID(task.GetId()) {
 			g.startTask(task)

@@ -166,8 +166,9 @@ func Run(ctx context.Context, config Config) error {
 	return nil
 }
 
-// extendLease ignores an earlier deadline, which a deposed leader may send.
+// extendLease follows each directive. It ignores an earlier deadline, which a deposed leader may send.
 func (g *gateway) extendLease(deadline time.Time) {
+	g.meter.SetRequestDeadline(time.Now().Add(wire.MaxAutonomy))
 	if g.ctx.Err() == nil && deadline.After(g.leaseDeadline) {
 		g.leaseDeadline = deadline
 		g.leaseTimer.Reset(time.Until(deadline))

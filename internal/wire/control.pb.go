@@ -396,6 +396,60 @@ func (x *Peer) GetFormerSlots() uint64 {
 	return 0
 }
 
+// Autonomy is the work that a source gateway holds beyond its usual backlog, in seconds at its own rate.
+type Autonomy struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	RequestedSeconds uint32                 `protobuf:"varint,1,opt,name=requested_seconds,json=requestedSeconds,proto3" json:"requested_seconds,omitempty"`
+	// Unstarted segments beyond it are returned.
+	RetainedSeconds uint32 `protobuf:"varint,2,opt,name=retained_seconds,json=retainedSeconds,proto3" json:"retained_seconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Autonomy) Reset() {
+	*x = Autonomy{}
+	mi := &file_wire_control_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Autonomy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Autonomy) ProtoMessage() {}
+
+func (x *Autonomy) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_control_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Autonomy.ProtoReflect.Descriptor instead.
+func (*Autonomy) Descriptor() ([]byte, []int) {
+	return file_wire_control_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Autonomy) GetRequestedSeconds() uint32 {
+	if x != nil {
+		return x.RequestedSeconds
+	}
+	return 0
+}
+
+func (x *Autonomy) GetRetainedSeconds() uint32 {
+	if x != nil {
+		return x.RetainedSeconds
+	}
+	return 0
+}
+
 type Directive struct {
 	state                  protoimpl.MessageState `protogen:"open.v1"`
 	Mode                   GatewayMode            `protobuf:"varint,1,opt,name=mode,proto3,enum=hopcopy.v1.GatewayMode" json:"mode,omitempty"`
@@ -413,6 +467,8 @@ type Directive struct {
 	CommittedBatchSequence uint64 `protobuf:"varint,8,opt,name=committed_batch_sequence,json=committedBatchSequence,proto3" json:"committed_batch_sequence,omitempty"`
 	// By task ID: the number of split points that a list task may report in all. It is zero for any other task.
 	SplitLimits map[uint64]uint32 `protobuf:"bytes,450,rep,name=split_limits,json=splitLimits,proto3" json:"split_limits,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Absent unless the job's slack lets its gateways continue without a leader.
+	Autonomy *Autonomy `protobuf:"bytes,740,opt,name=autonomy,proto3" json:"autonomy,omitempty"`
 	// A DER certificate for the gateway's key, sent when half of the current one's lifetime has passed.
 	RenewedCertificate []byte `protobuf:"bytes,30,opt,name=renewed_certificate,json=renewedCertificate,proto3" json:"renewed_certificate,omitempty"`
 	// Asks for one AwaitLeadership call to each other coordinator, which shows who else this gateway reaches.
@@ -425,7 +481,7 @@ type Directive struct {
 
 func (x *Directive) Reset() {
 	*x = Directive{}
-	mi := &file_wire_control_proto_msgTypes[2]
+	mi := &file_wire_control_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -437,7 +493,7 @@ func (x *Directive) String() string {
 func (*Directive) ProtoMessage() {}
 
 func (x *Directive) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[2]
+	mi := &file_wire_control_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -450,7 +506,7 @@ func (x *Directive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directive.ProtoReflect.Descriptor instead.
 func (*Directive) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{2}
+	return file_wire_control_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Directive) GetMode() GatewayMode {
@@ -523,6 +579,13 @@ func (x *Directive) GetSplitLimits() map[uint64]uint32 {
 	return nil
 }
 
+func (x *Directive) GetAutonomy() *Autonomy {
+	if x != nil {
+		return x.Autonomy
+	}
+	return nil
+}
+
 func (x *Directive) GetRenewedCertificate() []byte {
 	if x != nil {
 		return x.RenewedCertificate
@@ -556,7 +619,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_wire_control_proto_msgTypes[3]
+	mi := &file_wire_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +631,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[3]
+	mi := &file_wire_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +644,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{3}
+	return file_wire_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Grant) GetSequence() uint64 {
@@ -640,7 +703,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_wire_control_proto_msgTypes[4]
+	mi := &file_wire_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +715,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[4]
+	mi := &file_wire_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +728,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{4}
+	return file_wire_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Assignment) GetSpec() *v1.JobSpec {
@@ -811,7 +874,7 @@ type RootHistory struct {
 
 func (x *RootHistory) Reset() {
 	*x = RootHistory{}
-	mi := &file_wire_control_proto_msgTypes[5]
+	mi := &file_wire_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +886,7 @@ func (x *RootHistory) String() string {
 func (*RootHistory) ProtoMessage() {}
 
 func (x *RootHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[5]
+	mi := &file_wire_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +899,7 @@ func (x *RootHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootHistory.ProtoReflect.Descriptor instead.
 func (*RootHistory) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{5}
+	return file_wire_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RootHistory) GetJobIds() []string {
@@ -859,7 +922,7 @@ type EnclosingJob struct {
 
 func (x *EnclosingJob) Reset() {
 	*x = EnclosingJob{}
-	mi := &file_wire_control_proto_msgTypes[6]
+	mi := &file_wire_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +934,7 @@ func (x *EnclosingJob) String() string {
 func (*EnclosingJob) ProtoMessage() {}
 
 func (x *EnclosingJob) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[6]
+	mi := &file_wire_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +947,7 @@ func (x *EnclosingJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnclosingJob.ProtoReflect.Descriptor instead.
 func (*EnclosingJob) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{6}
+	return file_wire_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EnclosingJob) GetJobId() string {
@@ -961,7 +1024,7 @@ type Topology struct {
 
 func (x *Topology) Reset() {
 	*x = Topology{}
-	mi := &file_wire_control_proto_msgTypes[7]
+	mi := &file_wire_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1036,7 @@ func (x *Topology) String() string {
 func (*Topology) ProtoMessage() {}
 
 func (x *Topology) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[7]
+	mi := &file_wire_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1049,7 @@ func (x *Topology) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Topology.ProtoReflect.Descriptor instead.
 func (*Topology) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{7}
+	return file_wire_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Topology) GetEpoch() uint64 {
@@ -1166,7 +1229,7 @@ type TopologyDelta struct {
 
 func (x *TopologyDelta) Reset() {
 	*x = TopologyDelta{}
-	mi := &file_wire_control_proto_msgTypes[8]
+	mi := &file_wire_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1241,7 @@ func (x *TopologyDelta) String() string {
 func (*TopologyDelta) ProtoMessage() {}
 
 func (x *TopologyDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[8]
+	mi := &file_wire_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1254,7 @@ func (x *TopologyDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyDelta.ProtoReflect.Descriptor instead.
 func (*TopologyDelta) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{8}
+	return file_wire_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TopologyDelta) GetBaseEpoch() uint64 {
@@ -1252,7 +1315,7 @@ type OutgoingLink struct {
 
 func (x *OutgoingLink) Reset() {
 	*x = OutgoingLink{}
-	mi := &file_wire_control_proto_msgTypes[9]
+	mi := &file_wire_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1327,7 @@ func (x *OutgoingLink) String() string {
 func (*OutgoingLink) ProtoMessage() {}
 
 func (x *OutgoingLink) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[9]
+	mi := &file_wire_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1340,7 @@ func (x *OutgoingLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutgoingLink.ProtoReflect.Descriptor instead.
 func (*OutgoingLink) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{9}
+	return file_wire_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OutgoingLink) GetRegion() string {
@@ -1352,7 +1415,7 @@ type RegionPath struct {
 
 func (x *RegionPath) Reset() {
 	*x = RegionPath{}
-	mi := &file_wire_control_proto_msgTypes[10]
+	mi := &file_wire_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1427,7 @@ func (x *RegionPath) String() string {
 func (*RegionPath) ProtoMessage() {}
 
 func (x *RegionPath) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[10]
+	mi := &file_wire_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1440,7 @@ func (x *RegionPath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionPath.ProtoReflect.Descriptor instead.
 func (*RegionPath) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{10}
+	return file_wire_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RegionPath) GetRegions() []string {
@@ -1407,7 +1470,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_wire_control_proto_msgTypes[11]
+	mi := &file_wire_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1482,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[11]
+	mi := &file_wire_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1495,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{11}
+	return file_wire_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Task) GetId() uint64 {
@@ -1576,7 +1639,7 @@ type StoreProbeTask struct {
 
 func (x *StoreProbeTask) Reset() {
 	*x = StoreProbeTask{}
-	mi := &file_wire_control_proto_msgTypes[12]
+	mi := &file_wire_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1651,7 @@ func (x *StoreProbeTask) String() string {
 func (*StoreProbeTask) ProtoMessage() {}
 
 func (x *StoreProbeTask) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[12]
+	mi := &file_wire_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1664,7 @@ func (x *StoreProbeTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreProbeTask.ProtoReflect.Descriptor instead.
 func (*StoreProbeTask) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{12}
+	return file_wire_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StoreProbeTask) GetLocationIndex() uint32 {
@@ -1620,7 +1683,7 @@ type DeleteRestoredCopiesTask struct {
 
 func (x *DeleteRestoredCopiesTask) Reset() {
 	*x = DeleteRestoredCopiesTask{}
-	mi := &file_wire_control_proto_msgTypes[13]
+	mi := &file_wire_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1632,7 +1695,7 @@ func (x *DeleteRestoredCopiesTask) String() string {
 func (*DeleteRestoredCopiesTask) ProtoMessage() {}
 
 func (x *DeleteRestoredCopiesTask) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[13]
+	mi := &file_wire_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +1708,7 @@ func (x *DeleteRestoredCopiesTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRestoredCopiesTask.ProtoReflect.Descriptor instead.
 func (*DeleteRestoredCopiesTask) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{13}
+	return file_wire_control_proto_rawDescGZIP(), []int{14}
 }
 
 // A Pass is one listing of the source. A job starts another when manifests, receipts or staged parts are lost.
@@ -1662,7 +1725,7 @@ type Pass struct {
 
 func (x *Pass) Reset() {
 	*x = Pass{}
-	mi := &file_wire_control_proto_msgTypes[14]
+	mi := &file_wire_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +1737,7 @@ func (x *Pass) String() string {
 func (*Pass) ProtoMessage() {}
 
 func (x *Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[14]
+	mi := &file_wire_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,7 +1750,7 @@ func (x *Pass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pass.ProtoReflect.Descriptor instead.
 func (*Pass) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{14}
+	return file_wire_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Pass) GetNumber() uint32 {
@@ -1726,7 +1789,7 @@ type FencingToken struct {
 
 func (x *FencingToken) Reset() {
 	*x = FencingToken{}
-	mi := &file_wire_control_proto_msgTypes[15]
+	mi := &file_wire_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +1801,7 @@ func (x *FencingToken) String() string {
 func (*FencingToken) ProtoMessage() {}
 
 func (x *FencingToken) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[15]
+	mi := &file_wire_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +1814,7 @@ func (x *FencingToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FencingToken.ProtoReflect.Descriptor instead.
 func (*FencingToken) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{15}
+	return file_wire_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FencingToken) GetJobId() string {
@@ -1819,7 +1882,7 @@ type ListTask struct {
 
 func (x *ListTask) Reset() {
 	*x = ListTask{}
-	mi := &file_wire_control_proto_msgTypes[16]
+	mi := &file_wire_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1894,7 @@ func (x *ListTask) String() string {
 func (*ListTask) ProtoMessage() {}
 
 func (x *ListTask) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[16]
+	mi := &file_wire_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +1907,7 @@ func (x *ListTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTask.ProtoReflect.Descriptor instead.
 func (*ListTask) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{16}
+	return file_wire_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListTask) GetCheckpoint() *ListCheckpoint {
@@ -1959,7 +2022,7 @@ type SplitTerms struct {
 
 func (x *SplitTerms) Reset() {
 	*x = SplitTerms{}
-	mi := &file_wire_control_proto_msgTypes[17]
+	mi := &file_wire_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2034,7 @@ func (x *SplitTerms) String() string {
 func (*SplitTerms) ProtoMessage() {}
 
 func (x *SplitTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[17]
+	mi := &file_wire_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2047,7 @@ func (x *SplitTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitTerms.ProtoReflect.Descriptor instead.
 func (*SplitTerms) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{17}
+	return file_wire_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SplitTerms) GetMinKeyCount() int64 {
@@ -2022,7 +2085,7 @@ type ShardSummary struct {
 
 func (x *ShardSummary) Reset() {
 	*x = ShardSummary{}
-	mi := &file_wire_control_proto_msgTypes[18]
+	mi := &file_wire_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2034,7 +2097,7 @@ func (x *ShardSummary) String() string {
 func (*ShardSummary) ProtoMessage() {}
 
 func (x *ShardSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[18]
+	mi := &file_wire_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2047,7 +2110,7 @@ func (x *ShardSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSummary.ProtoReflect.Descriptor instead.
 func (*ShardSummary) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{18}
+	return file_wire_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardSummary) GetKeys() *KeyRange {
@@ -2083,7 +2146,7 @@ type ShardSplit struct {
 
 func (x *ShardSplit) Reset() {
 	*x = ShardSplit{}
-	mi := &file_wire_control_proto_msgTypes[19]
+	mi := &file_wire_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2095,7 +2158,7 @@ func (x *ShardSplit) String() string {
 func (*ShardSplit) ProtoMessage() {}
 
 func (x *ShardSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[19]
+	mi := &file_wire_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2108,7 +2171,7 @@ func (x *ShardSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSplit.ProtoReflect.Descriptor instead.
 func (*ShardSplit) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{19}
+	return file_wire_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardSplit) GetPoints() []*SplitPoint {
@@ -2137,7 +2200,7 @@ type SplitPoint struct {
 
 func (x *SplitPoint) Reset() {
 	*x = SplitPoint{}
-	mi := &file_wire_control_proto_msgTypes[20]
+	mi := &file_wire_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2149,7 +2212,7 @@ func (x *SplitPoint) String() string {
 func (*SplitPoint) ProtoMessage() {}
 
 func (x *SplitPoint) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[20]
+	mi := &file_wire_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2162,7 +2225,7 @@ func (x *SplitPoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitPoint.ProtoReflect.Descriptor instead.
 func (*SplitPoint) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{20}
+	return file_wire_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SplitPoint) GetKey() []byte {
@@ -2205,7 +2268,7 @@ type ListBatch struct {
 
 func (x *ListBatch) Reset() {
 	*x = ListBatch{}
-	mi := &file_wire_control_proto_msgTypes[21]
+	mi := &file_wire_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2217,7 +2280,7 @@ func (x *ListBatch) String() string {
 func (*ListBatch) ProtoMessage() {}
 
 func (x *ListBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[21]
+	mi := &file_wire_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2230,7 +2293,7 @@ func (x *ListBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatch.ProtoReflect.Descriptor instead.
 func (*ListBatch) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{21}
+	return file_wire_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListBatch) GetTaskId() uint64 {
@@ -2332,7 +2395,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_wire_control_proto_msgTypes[22]
+	mi := &file_wire_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2407,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[22]
+	mi := &file_wire_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2420,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{22}
+	return file_wire_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Segment) GetIndex() uint64 {
@@ -2514,7 +2577,7 @@ type LostRange struct {
 
 func (x *LostRange) Reset() {
 	*x = LostRange{}
-	mi := &file_wire_control_proto_msgTypes[23]
+	mi := &file_wire_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +2589,7 @@ func (x *LostRange) String() string {
 func (*LostRange) ProtoMessage() {}
 
 func (x *LostRange) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[23]
+	mi := &file_wire_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2539,7 +2602,7 @@ func (x *LostRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostRange.ProtoReflect.Descriptor instead.
 func (*LostRange) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{23}
+	return file_wire_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LostRange) GetCompletionIndex() uint64 {
@@ -2598,7 +2661,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_wire_control_proto_msgTypes[24]
+	mi := &file_wire_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2610,7 +2673,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[24]
+	mi := &file_wire_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2623,7 +2686,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{24}
+	return file_wire_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Demand) GetDestinationMask() uint32 {
@@ -2738,7 +2801,7 @@ type SegmentTask struct {
 
 func (x *SegmentTask) Reset() {
 	*x = SegmentTask{}
-	mi := &file_wire_control_proto_msgTypes[25]
+	mi := &file_wire_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2750,7 +2813,7 @@ func (x *SegmentTask) String() string {
 func (*SegmentTask) ProtoMessage() {}
 
 func (x *SegmentTask) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[25]
+	mi := &file_wire_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2763,7 +2826,7 @@ func (x *SegmentTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentTask.ProtoReflect.Descriptor instead.
 func (*SegmentTask) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{25}
+	return file_wire_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SegmentTask) GetIndex() uint64 {
@@ -2907,7 +2970,7 @@ type FinishTask struct {
 
 func (x *FinishTask) Reset() {
 	*x = FinishTask{}
-	mi := &file_wire_control_proto_msgTypes[26]
+	mi := &file_wire_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2919,7 +2982,7 @@ func (x *FinishTask) String() string {
 func (*FinishTask) ProtoMessage() {}
 
 func (x *FinishTask) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[26]
+	mi := &file_wire_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2932,7 +2995,7 @@ func (x *FinishTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishTask.ProtoReflect.Descriptor instead.
 func (*FinishTask) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{26}
+	return file_wire_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FinishTask) GetDestinationIndex() uint32 {
@@ -3043,7 +3106,7 @@ type ProbeTask struct {
 
 func (x *ProbeTask) Reset() {
 	*x = ProbeTask{}
-	mi := &file_wire_control_proto_msgTypes[27]
+	mi := &file_wire_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3055,7 +3118,7 @@ func (x *ProbeTask) String() string {
 func (*ProbeTask) ProtoMessage() {}
 
 func (x *ProbeTask) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[27]
+	mi := &file_wire_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3068,7 +3131,7 @@ func (x *ProbeTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeTask.ProtoReflect.Descriptor instead.
 func (*ProbeTask) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{27}
+	return file_wire_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ProbeTask) GetLimits() *v1.LinkProbe {
@@ -3140,7 +3203,7 @@ type TaskResult struct {
 
 func (x *TaskResult) Reset() {
 	*x = TaskResult{}
-	mi := &file_wire_control_proto_msgTypes[28]
+	mi := &file_wire_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3152,7 +3215,7 @@ func (x *TaskResult) String() string {
 func (*TaskResult) ProtoMessage() {}
 
 func (x *TaskResult) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[28]
+	mi := &file_wire_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3165,7 +3228,7 @@ func (x *TaskResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskResult.ProtoReflect.Descriptor instead.
 func (*TaskResult) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{28}
+	return file_wire_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TaskResult) GetTaskId() uint64 {
@@ -3438,7 +3501,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_wire_control_proto_msgTypes[29]
+	mi := &file_wire_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3450,7 +3513,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[29]
+	mi := &file_wire_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3463,7 +3526,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{29}
+	return file_wire_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Report) GetAddress() string {
@@ -3748,7 +3811,7 @@ type WaitTimes struct {
 
 func (x *WaitTimes) Reset() {
 	*x = WaitTimes{}
-	mi := &file_wire_control_proto_msgTypes[30]
+	mi := &file_wire_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3760,7 +3823,7 @@ func (x *WaitTimes) String() string {
 func (*WaitTimes) ProtoMessage() {}
 
 func (x *WaitTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[30]
+	mi := &file_wire_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3773,7 +3836,7 @@ func (x *WaitTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitTimes.ProtoReflect.Descriptor instead.
 func (*WaitTimes) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{30}
+	return file_wire_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WaitTimes) GetLinkNanos() int64 {
@@ -3827,7 +3890,7 @@ type StoreSample struct {
 
 func (x *StoreSample) Reset() {
 	*x = StoreSample{}
-	mi := &file_wire_control_proto_msgTypes[31]
+	mi := &file_wire_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3839,7 +3902,7 @@ func (x *StoreSample) String() string {
 func (*StoreSample) ProtoMessage() {}
 
 func (x *StoreSample) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[31]
+	mi := &file_wire_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3852,7 +3915,7 @@ func (x *StoreSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreSample.ProtoReflect.Descriptor instead.
 func (*StoreSample) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{31}
+	return file_wire_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *StoreSample) GetSalt() uint64 {
@@ -3902,7 +3965,7 @@ type SampledObject struct {
 
 func (x *SampledObject) Reset() {
 	*x = SampledObject{}
-	mi := &file_wire_control_proto_msgTypes[32]
+	mi := &file_wire_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3914,7 +3977,7 @@ func (x *SampledObject) String() string {
 func (*SampledObject) ProtoMessage() {}
 
 func (x *SampledObject) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[32]
+	mi := &file_wire_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3927,7 +3990,7 @@ func (x *SampledObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampledObject.ProtoReflect.Descriptor instead.
 func (*SampledObject) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{32}
+	return file_wire_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SampledObject) GetIdentity() uint32 {
@@ -3976,7 +4039,7 @@ type LinkReport struct {
 
 func (x *LinkReport) Reset() {
 	*x = LinkReport{}
-	mi := &file_wire_control_proto_msgTypes[33]
+	mi := &file_wire_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3988,7 +4051,7 @@ func (x *LinkReport) String() string {
 func (*LinkReport) ProtoMessage() {}
 
 func (x *LinkReport) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_control_proto_msgTypes[33]
+	mi := &file_wire_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4001,7 +4064,7 @@ func (x *LinkReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkReport.ProtoReflect.Descriptor instead.
 func (*LinkReport) Descriptor() ([]byte, []int) {
-	return file_wire_control_proto_rawDescGZIP(), []int{33}
+	return file_wire_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LinkReport) GetRegion() string {
@@ -4104,7 +4167,10 @@ const file_wire_control_proto_rawDesc = "" +
 	"\bdraining\x18\x04 \x01(\bR\bdraining\x12\x1c\n" +
 	"\tsuspected\x18\x05 \x01(\bR\tsuspected\x12'\n" +
 	"\x0funcovered_slots\x18\x06 \x01(\x06R\x0euncoveredSlots\x12!\n" +
-	"\fformer_slots\x18\a \x01(\x06R\vformerSlots\"\xf1\x05\n" +
+	"\fformer_slots\x18\a \x01(\x06R\vformerSlots\"b\n" +
+	"\bAutonomy\x12+\n" +
+	"\x11requested_seconds\x18\x01 \x01(\rR\x10requestedSeconds\x12)\n" +
+	"\x10retained_seconds\x18\x02 \x01(\rR\x0fretainedSeconds\"\xa4\x06\n" +
 	"\tDirective\x12+\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x17.hopcopy.v1.GatewayModeR\x04mode\x129\n" +
 	"\x19lease_deadline_unix_nanos\x18\x02 \x01(\x03R\x16leaseDeadlineUnixNanos\x12'\n" +
@@ -4117,7 +4183,8 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x05tasks\x18\x06 \x03(\v2\x10.hopcopy.v1.TaskR\x05tasks\x12(\n" +
 	"\x10settled_task_ids\x18\a \x03(\x04R\x0esettledTaskIds\x128\n" +
 	"\x18committed_batch_sequence\x18\b \x01(\x04R\x16committedBatchSequence\x12J\n" +
-	"\fsplit_limits\x18\xc2\x03 \x03(\v2&.hopcopy.v1.Directive.SplitLimitsEntryR\vsplitLimits\x12/\n" +
+	"\fsplit_limits\x18\xc2\x03 \x03(\v2&.hopcopy.v1.Directive.SplitLimitsEntryR\vsplitLimits\x121\n" +
+	"\bautonomy\x18\xe4\x05 \x01(\v2\x14.hopcopy.v1.AutonomyR\bautonomy\x12/\n" +
 	"\x13renewed_certificate\x18\x1e \x01(\fR\x12renewedCertificate\x12'\n" +
 	"\x0fprobe_followers\x18\x1f \x01(\bR\x0eprobeFollowers\x125\n" +
 	"\fcoordinators\x18\xbc\x05 \x03(\v2\x10.hopcopy.v1.PeerR\fcoordinators\x1a>\n" +
@@ -4510,160 +4577,162 @@ func file_wire_control_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_control_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_wire_control_proto_goTypes = []any{
 	(GatewayMode)(0),                 // 0: hopcopy.v1.GatewayMode
 	(TaskOutcome)(0),                 // 1: hopcopy.v1.TaskOutcome
 	(*Launch)(nil),                   // 2: hopcopy.v1.Launch
 	(*Peer)(nil),                     // 3: hopcopy.v1.Peer
-	(*Directive)(nil),                // 4: hopcopy.v1.Directive
-	(*Grant)(nil),                    // 5: hopcopy.v1.Grant
-	(*Assignment)(nil),               // 6: hopcopy.v1.Assignment
-	(*RootHistory)(nil),              // 7: hopcopy.v1.RootHistory
-	(*EnclosingJob)(nil),             // 8: hopcopy.v1.EnclosingJob
-	(*Topology)(nil),                 // 9: hopcopy.v1.Topology
-	(*TopologyDelta)(nil),            // 10: hopcopy.v1.TopologyDelta
-	(*OutgoingLink)(nil),             // 11: hopcopy.v1.OutgoingLink
-	(*RegionPath)(nil),               // 12: hopcopy.v1.RegionPath
-	(*Task)(nil),                     // 13: hopcopy.v1.Task
-	(*StoreProbeTask)(nil),           // 14: hopcopy.v1.StoreProbeTask
-	(*DeleteRestoredCopiesTask)(nil), // 15: hopcopy.v1.DeleteRestoredCopiesTask
-	(*Pass)(nil),                     // 16: hopcopy.v1.Pass
-	(*FencingToken)(nil),             // 17: hopcopy.v1.FencingToken
-	(*ListTask)(nil),                 // 18: hopcopy.v1.ListTask
-	(*SplitTerms)(nil),               // 19: hopcopy.v1.SplitTerms
-	(*ShardSummary)(nil),             // 20: hopcopy.v1.ShardSummary
-	(*ShardSplit)(nil),               // 21: hopcopy.v1.ShardSplit
-	(*SplitPoint)(nil),               // 22: hopcopy.v1.SplitPoint
-	(*ListBatch)(nil),                // 23: hopcopy.v1.ListBatch
-	(*Segment)(nil),                  // 24: hopcopy.v1.Segment
-	(*LostRange)(nil),                // 25: hopcopy.v1.LostRange
-	(*Demand)(nil),                   // 26: hopcopy.v1.Demand
-	(*SegmentTask)(nil),              // 27: hopcopy.v1.SegmentTask
-	(*FinishTask)(nil),               // 28: hopcopy.v1.FinishTask
-	(*ProbeTask)(nil),                // 29: hopcopy.v1.ProbeTask
-	(*TaskResult)(nil),               // 30: hopcopy.v1.TaskResult
-	(*Report)(nil),                   // 31: hopcopy.v1.Report
-	(*WaitTimes)(nil),                // 32: hopcopy.v1.WaitTimes
-	(*StoreSample)(nil),              // 33: hopcopy.v1.StoreSample
-	(*SampledObject)(nil),            // 34: hopcopy.v1.SampledObject
-	(*LinkReport)(nil),               // 35: hopcopy.v1.LinkReport
-	nil,                              // 36: hopcopy.v1.Directive.SplitLimitsEntry
-	nil,                              // 37: hopcopy.v1.Topology.StoreIdentitiesEntry
-	nil,                              // 38: hopcopy.v1.Report.StoreIdentitiesEntry
-	(*v1.JobSpec)(nil),               // 39: hopcopy.v1.JobSpec
-	(*v1.Route)(nil),                 // 40: hopcopy.v1.Route
-	(*v1.Link)(nil),                  // 41: hopcopy.v1.Link
-	(*VerifyTask)(nil),               // 42: hopcopy.v1.VerifyTask
-	(*PrivateMasks)(nil),             // 43: hopcopy.v1.PrivateMasks
-	(*ListCheckpoint)(nil),           // 44: hopcopy.v1.ListCheckpoint
-	(*KeyRange)(nil),                 // 45: hopcopy.v1.KeyRange
-	(*Volume)(nil),                   // 46: hopcopy.v1.Volume
-	(*ReuseTerms)(nil),               // 47: hopcopy.v1.ReuseTerms
-	(*v1.RestorePlan)(nil),           // 48: hopcopy.v1.RestorePlan
-	(*v1.ObjectFailure)(nil),         // 49: hopcopy.v1.ObjectFailure
-	(*v1.Omissions)(nil),             // 50: hopcopy.v1.Omissions
-	(*v1.ObjectCounts)(nil),          // 51: hopcopy.v1.ObjectCounts
-	(*v1.ArchiveVolume)(nil),         // 52: hopcopy.v1.ArchiveVolume
-	(*ScanTask)(nil),                 // 53: hopcopy.v1.ScanTask
-	(*v1.LinkProbe)(nil),             // 54: hopcopy.v1.LinkProbe
-	(*v1.ContentSample)(nil),         // 55: hopcopy.v1.ContentSample
-	(*v1.LinkMeasurement)(nil),       // 56: hopcopy.v1.LinkMeasurement
-	(*v1.SelectionReport)(nil),       // 57: hopcopy.v1.SelectionReport
-	(*ScanProgress)(nil),             // 58: hopcopy.v1.ScanProgress
-	(*VerifyResult)(nil),             // 59: hopcopy.v1.VerifyResult
-	(*emptypb.Empty)(nil),            // 60: google.protobuf.Empty
+	(*Autonomy)(nil),                 // 4: hopcopy.v1.Autonomy
+	(*Directive)(nil),                // 5: hopcopy.v1.Directive
+	(*Grant)(nil),                    // 6: hopcopy.v1.Grant
+	(*Assignment)(nil),               // 7: hopcopy.v1.Assignment
+	(*RootHistory)(nil),              // 8: hopcopy.v1.RootHistory
+	(*EnclosingJob)(nil),             // 9: hopcopy.v1.EnclosingJob
+	(*Topology)(nil),                 // 10: hopcopy.v1.Topology
+	(*TopologyDelta)(nil),            // 11: hopcopy.v1.TopologyDelta
+	(*OutgoingLink)(nil),             // 12: hopcopy.v1.OutgoingLink
+	(*RegionPath)(nil),               // 13: hopcopy.v1.RegionPath
+	(*Task)(nil),                     // 14: hopcopy.v1.Task
+	(*StoreProbeTask)(nil),           // 15: hopcopy.v1.StoreProbeTask
+	(*DeleteRestoredCopiesTask)(nil), // 16: hopcopy.v1.DeleteRestoredCopiesTask
+	(*Pass)(nil),                     // 17: hopcopy.v1.Pass
+	(*FencingToken)(nil),             // 18: hopcopy.v1.FencingToken
+	(*ListTask)(nil),                 // 19: hopcopy.v1.ListTask
+	(*SplitTerms)(nil),               // 20: hopcopy.v1.SplitTerms
+	(*ShardSummary)(nil),             // 21: hopcopy.v1.ShardSummary
+	(*ShardSplit)(nil),               // 22: hopcopy.v1.ShardSplit
+	(*SplitPoint)(nil),               // 23: hopcopy.v1.SplitPoint
+	(*ListBatch)(nil),                // 24: hopcopy.v1.ListBatch
+	(*Segment)(nil),                  // 25: hopcopy.v1.Segment
+	(*LostRange)(nil),                // 26: hopcopy.v1.LostRange
+	(*Demand)(nil),                   // 27: hopcopy.v1.Demand
+	(*SegmentTask)(nil),              // 28: hopcopy.v1.SegmentTask
+	(*FinishTask)(nil),               // 29: hopcopy.v1.FinishTask
+	(*ProbeTask)(nil),                // 30: hopcopy.v1.ProbeTask
+	(*TaskResult)(nil),               // 31: hopcopy.v1.TaskResult
+	(*Report)(nil),                   // 32: hopcopy.v1.Report
+	(*WaitTimes)(nil),                // 33: hopcopy.v1.WaitTimes
+	(*StoreSample)(nil),              // 34: hopcopy.v1.StoreSample
+	(*SampledObject)(nil),            // 35: hopcopy.v1.SampledObject
+	(*LinkReport)(nil),               // 36: hopcopy.v1.LinkReport
+	nil,                              // 37: hopcopy.v1.Directive.SplitLimitsEntry
+	nil,                              // 38: hopcopy.v1.Topology.StoreIdentitiesEntry
+	nil,                              // 39: hopcopy.v1.Report.StoreIdentitiesEntry
+	(*v1.JobSpec)(nil),               // 40: hopcopy.v1.JobSpec
+	(*v1.Route)(nil),                 // 41: hopcopy.v1.Route
+	(*v1.Link)(nil),                  // 42: hopcopy.v1.Link
+	(*VerifyTask)(nil),               // 43: hopcopy.v1.VerifyTask
+	(*PrivateMasks)(nil),             // 44: hopcopy.v1.PrivateMasks
+	(*ListCheckpoint)(nil),           // 45: hopcopy.v1.ListCheckpoint
+	(*KeyRange)(nil),                 // 46: hopcopy.v1.KeyRange
+	(*Volume)(nil),                   // 47: hopcopy.v1.Volume
+	(*ReuseTerms)(nil),               // 48: hopcopy.v1.ReuseTerms
+	(*v1.RestorePlan)(nil),           // 49: hopcopy.v1.RestorePlan
+	(*v1.ObjectFailure)(nil),         // 50: hopcopy.v1.ObjectFailure
+	(*v1.Omissions)(nil),             // 51: hopcopy.v1.Omissions
+	(*v1.ObjectCounts)(nil),          // 52: hopcopy.v1.ObjectCounts
+	(*v1.ArchiveVolume)(nil),         // 53: hopcopy.v1.ArchiveVolume
+	(*ScanTask)(nil),                 // 54: hopcopy.v1.ScanTask
+	(*v1.LinkProbe)(nil),             // 55: hopcopy.v1.LinkProbe
+	(*v1.ContentSample)(nil),         // 56: hopcopy.v1.ContentSample
+	(*v1.LinkMeasurement)(nil),       // 57: hopcopy.v1.LinkMeasurement
+	(*v1.SelectionReport)(nil),       // 58: hopcopy.v1.SelectionReport
+	(*ScanProgress)(nil),             // 59: hopcopy.v1.ScanProgress
+	(*VerifyResult)(nil),             // 60: hopcopy.v1.VerifyResult
+	(*emptypb.Empty)(nil),            // 61: google.protobuf.Empty
 }
 var file_wire_control_proto_depIdxs = []int32{
 	3,  // 0: hopcopy.v1.Launch.coordinators:type_name -> hopcopy.v1.Peer
 	0,  // 1: hopcopy.v1.Directive.mode:type_name -> hopcopy.v1.GatewayMode
-	5,  // 2: hopcopy.v1.Directive.grant:type_name -> hopcopy.v1.Grant
-	6,  // 3: hopcopy.v1.Directive.assignment:type_name -> hopcopy.v1.Assignment
-	9,  // 4: hopcopy.v1.Directive.topology:type_name -> hopcopy.v1.Topology
-	10, // 5: hopcopy.v1.Directive.topology_delta:type_name -> hopcopy.v1.TopologyDelta
-	13, // 6: hopcopy.v1.Directive.tasks:type_name -> hopcopy.v1.Task
-	36, // 7: hopcopy.v1.Directive.split_limits:type_name -> hopcopy.v1.Directive.SplitLimitsEntry
-	3,  // 8: hopcopy.v1.Directive.coordinators:type_name -> hopcopy.v1.Peer
-	39, // 9: hopcopy.v1.Assignment.spec:type_name -> hopcopy.v1.JobSpec
-	8,  // 10: hopcopy.v1.Assignment.enclosing_jobs:type_name -> hopcopy.v1.EnclosingJob
-	7,  // 11: hopcopy.v1.Assignment.root_histories:type_name -> hopcopy.v1.RootHistory
-	3,  // 12: hopcopy.v1.Topology.peers:type_name -> hopcopy.v1.Peer
-	40, // 13: hopcopy.v1.Topology.routes:type_name -> hopcopy.v1.Route
-	41, // 14: hopcopy.v1.Topology.resend_links:type_name -> hopcopy.v1.Link
-	11, // 15: hopcopy.v1.Topology.links:type_name -> hopcopy.v1.OutgoingLink
-	12, // 16: hopcopy.v1.Topology.message_paths:type_name -> hopcopy.v1.RegionPath
-	37, // 17: hopcopy.v1.Topology.store_identities:type_name -> hopcopy.v1.Topology.StoreIdentitiesEntry
-	9,  // 18: hopcopy.v1.TopologyDelta.values:type_name -> hopcopy.v1.Topology
-	16, // 19: hopcopy.v1.Task.pass:type_name -> hopcopy.v1.Pass
-	18, // 20: hopcopy.v1.Task.list:type_name -> hopcopy.v1.ListTask
-	27, // 21: hopcopy.v1.Task.segment:type_name -> hopcopy.v1.SegmentTask
-	28, // 22: hopcopy.v1.Task.finish:type_name -> hopcopy.v1.FinishTask
-	29, // 23: hopcopy.v1.Task.probe:type_name -> hopcopy.v1.ProbeTask
-	42, // 24: hopcopy.v1.Task.verify:type_name -> hopcopy.v1.VerifyTask
-	15, // 25: hopcopy.v1.Task.delete_restored_copies:type_name -> hopcopy.v1.DeleteRestoredCopiesTask
-	14, // 26: hopcopy.v1.Task.store_probe:type_name -> hopcopy.v1.StoreProbeTask
-	43, // 27: hopcopy.v1.Pass.private_masks:type_name -> hopcopy.v1.PrivateMasks
-	16, // 28: hopcopy.v1.FencingToken.pass:type_name -> hopcopy.v1.Pass
-	44, // 29: hopcopy.v1.ListTask.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	45, // 30: hopcopy.v1.ListTask.keys:type_name -> hopcopy.v1.KeyRange
-	19, // 31: hopcopy.v1.ListTask.split_terms:type_name -> hopcopy.v1.SplitTerms
-	46, // 32: hopcopy.v1.ListTask.other_work:type_name -> hopcopy.v1.Volume
-	47, // 33: hopcopy.v1.ListTask.reuse_terms:type_name -> hopcopy.v1.ReuseTerms
-	46, // 34: hopcopy.v1.ListTask.hash_limit:type_name -> hopcopy.v1.Volume
-	48, // 35: hopcopy.v1.ListTask.restore_plan:type_name -> hopcopy.v1.RestorePlan
-	45, // 36: hopcopy.v1.ShardSummary.keys:type_name -> hopcopy.v1.KeyRange
-	44, // 37: hopcopy.v1.ShardSummary.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	22, // 38: hopcopy.v1.ShardSplit.points:type_name -> hopcopy.v1.SplitPoint
-	21, // 39: hopcopy.v1.ListBatch.split:type_name -> hopcopy.v1.ShardSplit
-	24, // 40: hopcopy.v1.ListBatch.segments:type_name -> hopcopy.v1.Segment
-	44, // 41: hopcopy.v1.ListBatch.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	49, // 42: hopcopy.v1.ListBatch.failures:type_name -> hopcopy.v1.ObjectFailure
-	46, // 43: hopcopy.v1.Segment.listed:type_name -> hopcopy.v1.Volume
-	46, // 44: hopcopy.v1.Segment.failed:type_name -> hopcopy.v1.Volume
-	46, // 45: hopcopy.v1.Segment.unchanged:type_name -> hopcopy.v1.Volume
-	26, // 46: hopcopy.v1.Segment.demands:type_name -> hopcopy.v1.Demand
-	25, // 47: hopcopy.v1.Segment.lost_range:type_name -> hopcopy.v1.LostRange
-	50, // 48: hopcopy.v1.Segment.omissions:type_name -> hopcopy.v1.Omissions
-	51, // 49: hopcopy.v1.Segment.counts:type_name -> hopcopy.v1.ObjectCounts
-	52, // 50: hopcopy.v1.Segment.archives:type_name -> hopcopy.v1.ArchiveVolume
-	46, // 51: hopcopy.v1.Demand.payload:type_name -> hopcopy.v1.Volume
-	46, // 52: hopcopy.v1.Demand.reused:type_name -> hopcopy.v1.Volume
-	46, // 53: hopcopy.v1.Demand.hashed:type_name -> hopcopy.v1.Volume
-	26, // 54: hopcopy.v1.Demand.parts:type_name -> hopcopy.v1.Demand
-	25, // 55: hopcopy.v1.SegmentTask.lost_range:type_name -> hopcopy.v1.LostRange
-	46, // 56: hopcopy.v1.FinishTask.total:type_name -> hopcopy.v1.Volume
-	53, // 57: hopcopy.v1.FinishTask.scan:type_name -> hopcopy.v1.ScanTask
-	54, // 58: hopcopy.v1.ProbeTask.limits:type_name -> hopcopy.v1.LinkProbe
-	1,  // 59: hopcopy.v1.TaskResult.outcome:type_name -> hopcopy.v1.TaskOutcome
-	46, // 60: hopcopy.v1.TaskResult.verified:type_name -> hopcopy.v1.Volume
-	51, // 61: hopcopy.v1.TaskResult.counts:type_name -> hopcopy.v1.ObjectCounts
-	49, // 62: hopcopy.v1.TaskResult.failures:type_name -> hopcopy.v1.ObjectFailure
-	55, // 63: hopcopy.v1.TaskResult.content_sample:type_name -> hopcopy.v1.ContentSample
-	24, // 64: hopcopy.v1.TaskResult.lost_ranges:type_name -> hopcopy.v1.Segment
-	56, // 65: hopcopy.v1.TaskResult.measurement:type_name -> hopcopy.v1.LinkMeasurement
-	57, // 66: hopcopy.v1.TaskResult.selection_report:type_name -> hopcopy.v1.SelectionReport
-	26, // 67: hopcopy.v1.TaskResult.fallback_demands:type_name -> hopcopy.v1.Demand
-	46, // 68: hopcopy.v1.TaskResult.unchanged:type_name -> hopcopy.v1.Volume
-	58, // 69: hopcopy.v1.TaskResult.scan:type_name -> hopcopy.v1.ScanProgress
-	59, // 70: hopcopy.v1.TaskResult.verify:type_name -> hopcopy.v1.VerifyResult
-	5,  // 71: hopcopy.v1.Report.grant:type_name -> hopcopy.v1.Grant
-	35, // 72: hopcopy.v1.Report.links:type_name -> hopcopy.v1.LinkReport
-	30, // 73: hopcopy.v1.Report.results:type_name -> hopcopy.v1.TaskResult
-	23, // 74: hopcopy.v1.Report.list_batches:type_name -> hopcopy.v1.ListBatch
-	38, // 75: hopcopy.v1.Report.store_identities:type_name -> hopcopy.v1.Report.StoreIdentitiesEntry
-	33, // 76: hopcopy.v1.Report.samples:type_name -> hopcopy.v1.StoreSample
-	32, // 77: hopcopy.v1.Report.wait_times:type_name -> hopcopy.v1.WaitTimes
-	26, // 78: hopcopy.v1.StoreSample.source_demand:type_name -> hopcopy.v1.Demand
-	34, // 79: hopcopy.v1.StoreSample.objects:type_name -> hopcopy.v1.SampledObject
-	31, // 80: hopcopy.v1.ControlService.Attach:input_type -> hopcopy.v1.Report
-	60, // 81: hopcopy.v1.ControlService.AwaitLeadership:input_type -> google.protobuf.Empty
-	4,  // 82: hopcopy.v1.ControlService.Attach:output_type -> hopcopy.v1.Directive
-	60, // 83: hopcopy.v1.ControlService.AwaitLeadership:output_type -> google.protobuf.Empty
-	82, // [82:84] is the sub-list for method output_type
-	80, // [80:82] is the sub-list for method input_type
-	80, // [80:80] is the sub-list for extension type_name
-	80, // [80:80] is the sub-list for extension extendee
-	0,  // [0:80] is the sub-list for field type_name
+	6,  // 2: hopcopy.v1.Directive.grant:type_name -> hopcopy.v1.Grant
+	7,  // 3: hopcopy.v1.Directive.assignment:type_name -> hopcopy.v1.Assignment
+	10, // 4: hopcopy.v1.Directive.topology:type_name -> hopcopy.v1.Topology
+	11, // 5: hopcopy.v1.Directive.topology_delta:type_name -> hopcopy.v1.TopologyDelta
+	14, // 6: hopcopy.v1.Directive.tasks:type_name -> hopcopy.v1.Task
+	37, // 7: hopcopy.v1.Directive.split_limits:type_name -> hopcopy.v1.Directive.SplitLimitsEntry
+	4,  // 8: hopcopy.v1.Directive.autonomy:type_name -> hopcopy.v1.Autonomy
+	3,  // 9: hopcopy.v1.Directive.coordinators:type_name -> hopcopy.v1.Peer
+	40, // 10: hopcopy.v1.Assignment.spec:type_name -> hopcopy.v1.JobSpec
+	9,  // 11: hopcopy.v1.Assignment.enclosing_jobs:type_name -> hopcopy.v1.EnclosingJob
+	8,  // 12: hopcopy.v1.Assignment.root_histories:type_name -> hopcopy.v1.RootHistory
+	3,  // 13: hopcopy.v1.Topology.peers:type_name -> hopcopy.v1.Peer
+	41, // 14: hopcopy.v1.Topology.routes:type_name -> hopcopy.v1.Route
+	42, // 15: hopcopy.v1.Topology.resend_links:type_name -> hopcopy.v1.Link
+	12, // 16: hopcopy.v1.Topology.links:type_name -> hopcopy.v1.OutgoingLink
+	13, // 17: hopcopy.v1.Topology.message_paths:type_name -> hopcopy.v1.RegionPath
+	38, // 18: hopcopy.v1.Topology.store_identities:type_name -> hopcopy.v1.Topology.StoreIdentitiesEntry
+	10, // 19: hopcopy.v1.TopologyDelta.values:type_name -> hopcopy.v1.Topology
+	17, // 20: hopcopy.v1.Task.pass:type_name -> hopcopy.v1.Pass
+	19, // 21: hopcopy.v1.Task.list:type_name -> hopcopy.v1.ListTask
+	28, // 22: hopcopy.v1.Task.segment:type_name -> hopcopy.v1.SegmentTask
+	29, // 23: hopcopy.v1.Task.finish:type_name -> hopcopy.v1.FinishTask
+	30, // 24: hopcopy.v1.Task.probe:type_name -> hopcopy.v1.ProbeTask
+	43, // 25: hopcopy.v1.Task.verify:type_name -> hopcopy.v1.VerifyTask
+	16, // 26: hopcopy.v1.Task.delete_restored_copies:type_name -> hopcopy.v1.DeleteRestoredCopiesTask
+	15, // 27: hopcopy.v1.Task.store_probe:type_name -> hopcopy.v1.StoreProbeTask
+	44, // 28: hopcopy.v1.Pass.private_masks:type_name -> hopcopy.v1.PrivateMasks
+	17, // 29: hopcopy.v1.FencingToken.pass:type_name -> hopcopy.v1.Pass
+	45, // 30: hopcopy.v1.ListTask.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	46, // 31: hopcopy.v1.ListTask.keys:type_name -> hopcopy.v1.KeyRange
+	20, // 32: hopcopy.v1.ListTask.split_terms:type_name -> hopcopy.v1.SplitTerms
+	47, // 33: hopcopy.v1.ListTask.other_work:type_name -> hopcopy.v1.Volume
+	48, // 34: hopcopy.v1.ListTask.reuse_terms:type_name -> hopcopy.v1.ReuseTerms
+	47, // 35: hopcopy.v1.ListTask.hash_limit:type_name -> hopcopy.v1.Volume
+	49, // 36: hopcopy.v1.ListTask.restore_plan:type_name -> hopcopy.v1.RestorePlan
+	46, // 37: hopcopy.v1.ShardSummary.keys:type_name -> hopcopy.v1.KeyRange
+	45, // 38: hopcopy.v1.ShardSummary.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	23, // 39: hopcopy.v1.ShardSplit.points:type_name -> hopcopy.v1.SplitPoint
+	22, // 40: hopcopy.v1.ListBatch.split:type_name -> hopcopy.v1.ShardSplit
+	25, // 41: hopcopy.v1.ListBatch.segments:type_name -> hopcopy.v1.Segment
+	45, // 42: hopcopy.v1.ListBatch.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	50, // 43: hopcopy.v1.ListBatch.failures:type_name -> hopcopy.v1.ObjectFailure
+	47, // 44: hopcopy.v1.Segment.listed:type_name -> hopcopy.v1.Volume
+	47, // 45: hopcopy.v1.Segment.failed:type_name -> hopcopy.v1.Volume
+	47, // 46: hopcopy.v1.Segment.unchanged:type_name -> hopcopy.v1.Volume
+	27, // 47: hopcopy.v1.Segment.demands:type_name -> hopcopy.v1.Demand
+	26, // 48: hopcopy.v1.Segment.lost_range:type_name -> hopcopy.v1.LostRange
+	51, // 49: hopcopy.v1.Segment.omissions:type_name -> hopcopy.v1.Omissions
+	52, // 50: hopcopy.v1.Segment.counts:type_name -> hopcopy.v1.ObjectCounts
+	53, // 51: hopcopy.v1.Segment.archives:type_name -> hopcopy.v1.ArchiveVolume
+	47, // 52: hopcopy.v1.Demand.payload:type_name -> hopcopy.v1.Volume
+	47, // 53: hopcopy.v1.Demand.reused:type_name -> hopcopy.v1.Volume
+	47, // 54: hopcopy.v1.Demand.hashed:type_name -> hopcopy.v1.Volume
+	27, // 55: hopcopy.v1.Demand.parts:type_name -> hopcopy.v1.Demand
+	26, // 56: hopcopy.v1.SegmentTask.lost_range:type_name -> hopcopy.v1.LostRange
+	47, // 57: hopcopy.v1.FinishTask.total:type_name -> hopcopy.v1.Volume
+	54, // 58: hopcopy.v1.FinishTask.scan:type_name -> hopcopy.v1.ScanTask
+	55, // 59: hopcopy.v1.ProbeTask.limits:type_name -> hopcopy.v1.LinkProbe
+	1,  // 60: hopcopy.v1.TaskResult.outcome:type_name -> hopcopy.v1.TaskOutcome
+	47, // 61: hopcopy.v1.TaskResult.verified:type_name -> hopcopy.v1.Volume
+	52, // 62: hopcopy.v1.TaskResult.counts:type_name -> hopcopy.v1.ObjectCounts
+	50, // 63: hopcopy.v1.TaskResult.failures:type_name -> hopcopy.v1.ObjectFailure
+	56, // 64: hopcopy.v1.TaskResult.content_sample:type_name -> hopcopy.v1.ContentSample
+	25, // 65: hopcopy.v1.TaskResult.lost_ranges:type_name -> hopcopy.v1.Segment
+	57, // 66: hopcopy.v1.TaskResult.measurement:type_name -> hopcopy.v1.LinkMeasurement
+	58, // 67: hopcopy.v1.TaskResult.selection_report:type_name -> hopcopy.v1.SelectionReport
+	27, // 68: hopcopy.v1.TaskResult.fallback_demands:type_name -> hopcopy.v1.Demand
+	47, // 69: hopcopy.v1.TaskResult.unchanged:type_name -> hopcopy.v1.Volume
+	59, // 70: hopcopy.v1.TaskResult.scan:type_name -> hopcopy.v1.ScanProgress
+	60, // 71: hopcopy.v1.TaskResult.verify:type_name -> hopcopy.v1.VerifyResult
+	6,  // 72: hopcopy.v1.Report.grant:type_name -> hopcopy.v1.Grant
+	36, // 73: hopcopy.v1.Report.links:type_name -> hopcopy.v1.LinkReport
+	31, // 74: hopcopy.v1.Report.results:type_name -> hopcopy.v1.TaskResult
+	24, // 75: hopcopy.v1.Report.list_batches:type_name -> hopcopy.v1.ListBatch
+	39, // 76: hopcopy.v1.Report.store_identities:type_name -> hopcopy.v1.Report.StoreIdentitiesEntry
+	34, // 77: hopcopy.v1.Report.samples:type_name -> hopcopy.v1.StoreSample
+	33, // 78: hopcopy.v1.Report.wait_times:type_name -> hopcopy.v1.WaitTimes
+	27, // 79: hopcopy.v1.StoreSample.source_demand:type_name -> hopcopy.v1.Demand
+	35, // 80: hopcopy.v1.StoreSample.objects:type_name -> hopcopy.v1.SampledObject
+	32, // 81: hopcopy.v1.ControlService.Attach:input_type -> hopcopy.v1.Report
+	61, // 82: hopcopy.v1.ControlService.AwaitLeadership:input_type -> google.protobuf.Empty
+	5,  // 83: hopcopy.v1.ControlService.Attach:output_type -> hopcopy.v1.Directive
+	61, // 84: hopcopy.v1.ControlService.AwaitLeadership:output_type -> google.protobuf.Empty
+	83, // [83:85] is the sub-list for method output_type
+	81, // [81:83] is the sub-list for method input_type
+	81, // [81:81] is the sub-list for extension type_name
+	81, // [81:81] is the sub-list for extension extendee
+	0,  // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_wire_control_proto_init() }
@@ -4675,7 +4744,7 @@ func file_wire_control_proto_init() {
 	file_wire_key_range_proto_init()
 	file_wire_reuse_proto_init()
 	file_wire_scan_proto_init()
-	file_wire_control_proto_msgTypes[11].OneofWrappers = []any{
+	file_wire_control_proto_msgTypes[12].OneofWrappers = []any{
 		(*Task_List)(nil),
 		(*Task_Segment)(nil),
 		(*Task_Finish)(nil),
@@ -4684,15 +4753,15 @@ func file_wire_control_proto_init() {
 		(*Task_DeleteRestoredCopies)(nil),
 		(*Task_StoreProbe)(nil),
 	}
-	file_wire_control_proto_msgTypes[22].OneofWrappers = []any{}
-	file_wire_control_proto_msgTypes[25].OneofWrappers = []any{}
+	file_wire_control_proto_msgTypes[23].OneofWrappers = []any{}
+	file_wire_control_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_control_proto_rawDesc), len(file_wire_control_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

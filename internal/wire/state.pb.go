@@ -755,7 +755,8 @@ type JobRecord struct {
 	// Absent unless the job has had a reason to wait since its last progress in this phase.
 	Wait *WaitRecord `protobuf:"bytes,740,opt,name=wait,proto3" json:"wait,omitempty"`
 	// The locations whose stores have answered a task. Bit 0 is the source, and bit i+1 destination i.
-	AnsweredMask  uint64 `protobuf:"varint,741,opt,name=answered_mask,json=answeredMask,proto3" json:"answered_mask,omitempty"`
+	AnsweredMask  uint64        `protobuf:"varint,741,opt,name=answered_mask,json=answeredMask,proto3" json:"answered_mask,omitempty"`
+	LostWriters   []*LostWriter `protobuf:"bytes,742,rep,name=lost_writers,json=lostWriters,proto3" json:"lost_writers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1091,6 +1092,76 @@ func (x *JobRecord) GetAnsweredMask() uint64 {
 	return 0
 }
 
+func (x *JobRecord) GetLostWriters() []*LostWriter {
+	if x != nil {
+		return x.LostWriters
+	}
+	return nil
+}
+
+// A LostWriter is a lost destination gateway whose VM may still run.
+type LostWriter struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	GatewayId string                 `protobuf:"bytes,1,opt,name=gateway_id,json=gatewayId,proto3" json:"gateway_id,omitempty"`
+	// The destinations in its region at which no finish task has fenced it.
+	DestinationMask uint32 `protobuf:"varint,2,opt,name=destination_mask,json=destinationMask,proto3" json:"destination_mask,omitempty"`
+	// When its lease or its autonomy ends.
+	ExpiryUnixNanos int64 `protobuf:"varint,3,opt,name=expiry_unix_nanos,json=expiryUnixNanos,proto3" json:"expiry_unix_nanos,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *LostWriter) Reset() {
+	*x = LostWriter{}
+	mi := &file_wire_state_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostWriter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostWriter) ProtoMessage() {}
+
+func (x *LostWriter) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_state_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostWriter.ProtoReflect.Descriptor instead.
+func (*LostWriter) Descriptor() ([]byte, []int) {
+	return file_wire_state_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LostWriter) GetGatewayId() string {
+	if x != nil {
+		return x.GatewayId
+	}
+	return ""
+}
+
+func (x *LostWriter) GetDestinationMask() uint32 {
+	if x != nil {
+		return x.DestinationMask
+	}
+	return 0
+}
+
+func (x *LostWriter) GetExpiryUnixNanos() int64 {
+	if x != nil {
+		return x.ExpiryUnixNanos
+	}
+	return 0
+}
+
 // The destinations that the others do not wait for. No destination is in both of the first two masks.
 type Separation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1109,7 +1180,7 @@ type Separation struct {
 
 func (x *Separation) Reset() {
 	*x = Separation{}
-	mi := &file_wire_state_proto_msgTypes[5]
+	mi := &file_wire_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1192,7 @@ func (x *Separation) String() string {
 func (*Separation) ProtoMessage() {}
 
 func (x *Separation) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[5]
+	mi := &file_wire_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1205,7 @@ func (x *Separation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Separation.ProtoReflect.Descriptor instead.
 func (*Separation) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{5}
+	return file_wire_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Separation) GetDownMask() uint32 {
@@ -1191,7 +1262,7 @@ type ControlRecord struct {
 
 func (x *ControlRecord) Reset() {
 	*x = ControlRecord{}
-	mi := &file_wire_state_proto_msgTypes[6]
+	mi := &file_wire_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1274,7 @@ func (x *ControlRecord) String() string {
 func (*ControlRecord) ProtoMessage() {}
 
 func (x *ControlRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[6]
+	mi := &file_wire_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1287,7 @@ func (x *ControlRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlRecord.ProtoReflect.Descriptor instead.
 func (*ControlRecord) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{6}
+	return file_wire_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ControlRecord) GetLinks() []*LinkEstimate {
@@ -1285,7 +1356,7 @@ type LinkRate struct {
 
 func (x *LinkRate) Reset() {
 	*x = LinkRate{}
-	mi := &file_wire_state_proto_msgTypes[7]
+	mi := &file_wire_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1368,7 @@ func (x *LinkRate) String() string {
 func (*LinkRate) ProtoMessage() {}
 
 func (x *LinkRate) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[7]
+	mi := &file_wire_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1381,7 @@ func (x *LinkRate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkRate.ProtoReflect.Descriptor instead.
 func (*LinkRate) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{7}
+	return file_wire_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LinkRate) GetLink() *v1.Link {
@@ -1339,7 +1410,7 @@ type LinkEstimate struct {
 
 func (x *LinkEstimate) Reset() {
 	*x = LinkEstimate{}
-	mi := &file_wire_state_proto_msgTypes[8]
+	mi := &file_wire_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1422,7 @@ func (x *LinkEstimate) String() string {
 func (*LinkEstimate) ProtoMessage() {}
 
 func (x *LinkEstimate) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[8]
+	mi := &file_wire_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1435,7 @@ func (x *LinkEstimate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkEstimate.ProtoReflect.Descriptor instead.
 func (*LinkEstimate) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{8}
+	return file_wire_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LinkEstimate) GetLink() *v1.Link {
@@ -1416,7 +1487,7 @@ type ProgressRecord struct {
 
 func (x *ProgressRecord) Reset() {
 	*x = ProgressRecord{}
-	mi := &file_wire_state_proto_msgTypes[9]
+	mi := &file_wire_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1499,7 @@ func (x *ProgressRecord) String() string {
 func (*ProgressRecord) ProtoMessage() {}
 
 func (x *ProgressRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[9]
+	mi := &file_wire_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1512,7 @@ func (x *ProgressRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressRecord.ProtoReflect.Descriptor instead.
 func (*ProgressRecord) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{9}
+	return file_wire_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ProgressRecord) GetClosedSpend() int64 {
@@ -1587,7 +1658,7 @@ type TierUsage struct {
 
 func (x *TierUsage) Reset() {
 	*x = TierUsage{}
-	mi := &file_wire_state_proto_msgTypes[10]
+	mi := &file_wire_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1670,7 @@ func (x *TierUsage) String() string {
 func (*TierUsage) ProtoMessage() {}
 
 func (x *TierUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[10]
+	mi := &file_wire_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1683,7 @@ func (x *TierUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TierUsage.ProtoReflect.Descriptor instead.
 func (*TierUsage) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{10}
+	return file_wire_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TierUsage) GetPeriodStartUnixNanos() int64 {
@@ -1681,7 +1752,7 @@ type PassProgress struct {
 
 func (x *PassProgress) Reset() {
 	*x = PassProgress{}
-	mi := &file_wire_state_proto_msgTypes[11]
+	mi := &file_wire_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1764,7 @@ func (x *PassProgress) String() string {
 func (*PassProgress) ProtoMessage() {}
 
 func (x *PassProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[11]
+	mi := &file_wire_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1777,7 @@ func (x *PassProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassProgress.ProtoReflect.Descriptor instead.
 func (*PassProgress) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{11}
+	return file_wire_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PassProgress) GetCheckpoint() *ListCheckpoint {
@@ -1878,7 +1949,7 @@ type DestinationTotals struct {
 
 func (x *DestinationTotals) Reset() {
 	*x = DestinationTotals{}
-	mi := &file_wire_state_proto_msgTypes[12]
+	mi := &file_wire_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +1961,7 @@ func (x *DestinationTotals) String() string {
 func (*DestinationTotals) ProtoMessage() {}
 
 func (x *DestinationTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[12]
+	mi := &file_wire_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +1974,7 @@ func (x *DestinationTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DestinationTotals.ProtoReflect.Descriptor instead.
 func (*DestinationTotals) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{12}
+	return file_wire_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DestinationTotals) GetNeeded() *Volume {
@@ -2037,7 +2108,7 @@ type FinishScan struct {
 
 func (x *FinishScan) Reset() {
 	*x = FinishScan{}
-	mi := &file_wire_state_proto_msgTypes[13]
+	mi := &file_wire_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2120,7 @@ func (x *FinishScan) String() string {
 func (*FinishScan) ProtoMessage() {}
 
 func (x *FinishScan) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[13]
+	mi := &file_wire_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2133,7 @@ func (x *FinishScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishScan.ProtoReflect.Descriptor instead.
 func (*FinishScan) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{13}
+	return file_wire_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FinishScan) GetTask() *FinishTask {
@@ -2105,7 +2176,7 @@ type GatewayRecord struct {
 
 func (x *GatewayRecord) Reset() {
 	*x = GatewayRecord{}
-	mi := &file_wire_state_proto_msgTypes[14]
+	mi := &file_wire_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2117,7 +2188,7 @@ func (x *GatewayRecord) String() string {
 func (*GatewayRecord) ProtoMessage() {}
 
 func (x *GatewayRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[14]
+	mi := &file_wire_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2130,7 +2201,7 @@ func (x *GatewayRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayRecord.ProtoReflect.Descriptor instead.
 func (*GatewayRecord) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{14}
+	return file_wire_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GatewayRecord) GetPeer() *Peer {
@@ -2232,7 +2303,7 @@ type RingPosition struct {
 
 func (x *RingPosition) Reset() {
 	*x = RingPosition{}
-	mi := &file_wire_state_proto_msgTypes[15]
+	mi := &file_wire_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2244,7 +2315,7 @@ func (x *RingPosition) String() string {
 func (*RingPosition) ProtoMessage() {}
 
 func (x *RingPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[15]
+	mi := &file_wire_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2257,7 +2328,7 @@ func (x *RingPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RingPosition.ProtoReflect.Descriptor instead.
 func (*RingPosition) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{15}
+	return file_wire_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RingPosition) GetRank() uint32 {
@@ -2323,7 +2394,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_wire_state_proto_msgTypes[16]
+	mi := &file_wire_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2406,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[16]
+	mi := &file_wire_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +2419,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{16}
+	return file_wire_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Account) GetStartUnixNanos() int64 {
@@ -2468,7 +2539,7 @@ type VMBilling struct {
 
 func (x *VMBilling) Reset() {
 	*x = VMBilling{}
-	mi := &file_wire_state_proto_msgTypes[17]
+	mi := &file_wire_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2480,7 +2551,7 @@ func (x *VMBilling) String() string {
 func (*VMBilling) ProtoMessage() {}
 
 func (x *VMBilling) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[17]
+	mi := &file_wire_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2493,7 +2564,7 @@ func (x *VMBilling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VMBilling.ProtoReflect.Descriptor instead.
 func (*VMBilling) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{17}
+	return file_wire_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *VMBilling) GetUsdPerHour() float64 {
@@ -2544,7 +2615,7 @@ type SegmentRecord struct {
 
 func (x *SegmentRecord) Reset() {
 	*x = SegmentRecord{}
-	mi := &file_wire_state_proto_msgTypes[18]
+	mi := &file_wire_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2556,7 +2627,7 @@ func (x *SegmentRecord) String() string {
 func (*SegmentRecord) ProtoMessage() {}
 
 func (x *SegmentRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[18]
+	mi := &file_wire_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2569,7 +2640,7 @@ func (x *SegmentRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentRecord.ProtoReflect.Descriptor instead.
 func (*SegmentRecord) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{18}
+	return file_wire_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SegmentRecord) GetSegment() *Segment {
@@ -2669,7 +2740,7 @@ type WaitRecord struct {
 
 func (x *WaitRecord) Reset() {
 	*x = WaitRecord{}
-	mi := &file_wire_state_proto_msgTypes[19]
+	mi := &file_wire_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2681,7 +2752,7 @@ func (x *WaitRecord) String() string {
 func (*WaitRecord) ProtoMessage() {}
 
 func (x *WaitRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[19]
+	mi := &file_wire_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2694,7 +2765,7 @@ func (x *WaitRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitRecord.ProtoReflect.Descriptor instead.
 func (*WaitRecord) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{19}
+	return file_wire_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WaitRecord) GetCause() v1.WaitCause {
@@ -2832,7 +2903,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_wire_state_proto_msgTypes[20]
+	mi := &file_wire_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2844,7 +2915,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[20]
+	mi := &file_wire_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2857,7 +2928,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{20}
+	return file_wire_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Mark) GetSequence() uint64 {
@@ -3070,7 +3141,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x0fFinishedDetails\x12\x1a\n" +
 	"\bstatuses\x18\x01 \x01(\fR\bstatuses\"?\n" +
 	"\fFinishedJobs\x12/\n" +
-	"\arecords\x18\x01 \x03(\v2\x15.hopcopy.v1.JobRecordR\arecords\"\xdd\x10\n" +
+	"\arecords\x18\x01 \x03(\v2\x15.hopcopy.v1.JobRecordR\arecords\"\x99\x11\n" +
 	"\tJobRecord\x12!\n" +
 	"\x03job\x18\x01 \x01(\v2\x0f.hopcopy.v1.JobR\x03job\x12*\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x14.hopcopy.v1.JobPhaseR\x05phase\x12.\n" +
@@ -3122,13 +3193,20 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x11state_before_stop\x18\x98\x01 \x01(\x0e2\x14.hopcopy.v1.JobStateR\x0fstateBeforeStop\x12$\n" +
 	"\rdefers_claims\x18\x99\x01 \x01(\bR\fdefersClaims\x12+\n" +
 	"\x04wait\x18\xe4\x05 \x01(\v2\x16.hopcopy.v1.WaitRecordR\x04wait\x12$\n" +
-	"\ranswered_mask\x18\xe5\x05 \x01(\x04R\fansweredMask\x1aD\n" +
+	"\ranswered_mask\x18\xe5\x05 \x01(\x04R\fansweredMask\x12:\n" +
+	"\flost_writers\x18\xe6\x05 \x03(\v2\x16.hopcopy.v1.LostWriterR\vlostWriters\x1aD\n" +
 	"\x16RequestSpecHashesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1aB\n" +
 	"\x14StoreIdentitiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b\x12\x10\x13J\x04\b\x13\x10\x14J\x04\b\x15\x10\x16\"\xcb\x01\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b\x12\x10\x13J\x04\b\x13\x10\x14J\x04\b\x15\x10\x16\"\x82\x01\n" +
+	"\n" +
+	"LostWriter\x12\x1d\n" +
+	"\n" +
+	"gateway_id\x18\x01 \x01(\tR\tgatewayId\x12)\n" +
+	"\x10destination_mask\x18\x02 \x01(\rR\x0fdestinationMask\x12*\n" +
+	"\x11expiry_unix_nanos\x18\x03 \x01(\x03R\x0fexpiryUnixNanos\"\xcb\x01\n" +
 	"\n" +
 	"Separation\x12\x1b\n" +
 	"\tdown_mask\x18\x01 \x01(\rR\bdownMask\x12#\n" +
@@ -3390,7 +3468,7 @@ func file_wire_state_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_state_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_wire_state_proto_goTypes = []any{
 	(JobPhase)(0),             // 0: hopcopy.v1.JobPhase
 	(StopCause)(0),            // 1: hopcopy.v1.StopCause
@@ -3401,134 +3479,136 @@ var file_wire_state_proto_goTypes = []any{
 	(*FinishedDetails)(nil),   // 6: hopcopy.v1.FinishedDetails
 	(*FinishedJobs)(nil),      // 7: hopcopy.v1.FinishedJobs
 	(*JobRecord)(nil),         // 8: hopcopy.v1.JobRecord
-	(*Separation)(nil),        // 9: hopcopy.v1.Separation
-	(*ControlRecord)(nil),     // 10: hopcopy.v1.ControlRecord
-	(*LinkRate)(nil),          // 11: hopcopy.v1.LinkRate
-	(*LinkEstimate)(nil),      // 12: hopcopy.v1.LinkEstimate
-	(*ProgressRecord)(nil),    // 13: hopcopy.v1.ProgressRecord
-	(*TierUsage)(nil),         // 14: hopcopy.v1.TierUsage
-	(*PassProgress)(nil),      // 15: hopcopy.v1.PassProgress
-	(*DestinationTotals)(nil), // 16: hopcopy.v1.DestinationTotals
-	(*FinishScan)(nil),        // 17: hopcopy.v1.FinishScan
-	(*GatewayRecord)(nil),     // 18: hopcopy.v1.GatewayRecord
-	(*RingPosition)(nil),      // 19: hopcopy.v1.RingPosition
-	(*Account)(nil),           // 20: hopcopy.v1.Account
-	(*VMBilling)(nil),         // 21: hopcopy.v1.VMBilling
-	(*SegmentRecord)(nil),     // 22: hopcopy.v1.SegmentRecord
-	(*WaitRecord)(nil),        // 23: hopcopy.v1.WaitRecord
-	(*Mark)(nil),              // 24: hopcopy.v1.Mark
-	nil,                       // 25: hopcopy.v1.FinishedBatch.MonthlyCommitmentsEntry
-	nil,                       // 26: hopcopy.v1.FinishedBatch.MonthlySpendEntry
-	nil,                       // 27: hopcopy.v1.JobRecord.RequestSpecHashesEntry
-	nil,                       // 28: hopcopy.v1.JobRecord.StoreIdentitiesEntry
-	nil,                       // 29: hopcopy.v1.ControlRecord.TargetVmsEntry
-	nil,                       // 30: hopcopy.v1.TierUsage.PoolBytesEntry
-	nil,                       // 31: hopcopy.v1.TierUsage.LinkDiscountsEntry
-	nil,                       // 32: hopcopy.v1.TierUsage.PriorPoolBytesEntry
-	nil,                       // 33: hopcopy.v1.DestinationTotals.InterruptedCountsEntry
-	nil,                       // 34: hopcopy.v1.Mark.RequestSpecHashesEntry
-	(*v1.Job)(nil),            // 35: hopcopy.v1.Job
-	(v1.JobState)(0),          // 36: hopcopy.v1.JobState
-	(*Pass)(nil),              // 37: hopcopy.v1.Pass
-	(*Peer)(nil),              // 38: hopcopy.v1.Peer
-	(*v1.HistorySample)(nil),  // 39: hopcopy.v1.HistorySample
-	(*v1.Link)(nil),           // 40: hopcopy.v1.Link
-	(*ListCheckpoint)(nil),    // 41: hopcopy.v1.ListCheckpoint
-	(*ShardSet)(nil),          // 42: hopcopy.v1.ShardSet
-	(*Volume)(nil),            // 43: hopcopy.v1.Volume
-	(*v1.ArchiveVolume)(nil),  // 44: hopcopy.v1.ArchiveVolume
-	(*v1.ObjectFailure)(nil),  // 45: hopcopy.v1.ObjectFailure
-	(*VerifyScan)(nil),        // 46: hopcopy.v1.VerifyScan
-	(*v1.Omissions)(nil),      // 47: hopcopy.v1.Omissions
-	(*v1.ObjectCounts)(nil),   // 48: hopcopy.v1.ObjectCounts
-	(*v1.WrittenObjects)(nil), // 49: hopcopy.v1.WrittenObjects
-	(*FinishTask)(nil),        // 50: hopcopy.v1.FinishTask
-	(*Scan)(nil),              // 51: hopcopy.v1.Scan
-	(*Task)(nil),              // 52: hopcopy.v1.Task
-	(*Report)(nil),            // 53: hopcopy.v1.Report
-	(*Grant)(nil),             // 54: hopcopy.v1.Grant
-	(*Segment)(nil),           // 55: hopcopy.v1.Segment
-	(v1.WaitCause)(0),         // 56: hopcopy.v1.WaitCause
+	(*LostWriter)(nil),        // 9: hopcopy.v1.LostWriter
+	(*Separation)(nil),        // 10: hopcopy.v1.Separation
+	(*ControlRecord)(nil),     // 11: hopcopy.v1.ControlRecord
+	(*LinkRate)(nil),          // 12: hopcopy.v1.LinkRate
+	(*LinkEstimate)(nil),      // 13: hopcopy.v1.LinkEstimate
+	(*ProgressRecord)(nil),    // 14: hopcopy.v1.ProgressRecord
+	(*TierUsage)(nil),         // 15: hopcopy.v1.TierUsage
+	(*PassProgress)(nil),      // 16: hopcopy.v1.PassProgress
+	(*DestinationTotals)(nil), // 17: hopcopy.v1.DestinationTotals
+	(*FinishScan)(nil),        // 18: hopcopy.v1.FinishScan
+	(*GatewayRecord)(nil),     // 19: hopcopy.v1.GatewayRecord
+	(*RingPosition)(nil),      // 20: hopcopy.v1.RingPosition
+	(*Account)(nil),           // 21: hopcopy.v1.Account
+	(*VMBilling)(nil),         // 22: hopcopy.v1.VMBilling
+	(*SegmentRecord)(nil),     // 23: hopcopy.v1.SegmentRecord
+	(*WaitRecord)(nil),        // 24: hopcopy.v1.WaitRecord
+	(*Mark)(nil),              // 25: hopcopy.v1.Mark
+	nil,                       // 26: hopcopy.v1.FinishedBatch.MonthlyCommitmentsEntry
+	nil,                       // 27: hopcopy.v1.FinishedBatch.MonthlySpendEntry
+	nil,                       // 28: hopcopy.v1.JobRecord.RequestSpecHashesEntry
+	nil,                       // 29: hopcopy.v1.JobRecord.StoreIdentitiesEntry
+	nil,                       // 30: hopcopy.v1.ControlRecord.TargetVmsEntry
+	nil,                       // 31: hopcopy.v1.TierUsage.PoolBytesEntry
+	nil,                       // 32: hopcopy.v1.TierUsage.LinkDiscountsEntry
+	nil,                       // 33: hopcopy.v1.TierUsage.PriorPoolBytesEntry
+	nil,                       // 34: hopcopy.v1.DestinationTotals.InterruptedCountsEntry
+	nil,                       // 35: hopcopy.v1.Mark.RequestSpecHashesEntry
+	(*v1.Job)(nil),            // 36: hopcopy.v1.Job
+	(v1.JobState)(0),          // 37: hopcopy.v1.JobState
+	(*Pass)(nil),              // 38: hopcopy.v1.Pass
+	(*Peer)(nil),              // 39: hopcopy.v1.Peer
+	(*v1.HistorySample)(nil),  // 40: hopcopy.v1.HistorySample
+	(*v1.Link)(nil),           // 41: hopcopy.v1.Link
+	(*ListCheckpoint)(nil),    // 42: hopcopy.v1.ListCheckpoint
+	(*ShardSet)(nil),          // 43: hopcopy.v1.ShardSet
+	(*Volume)(nil),            // 44: hopcopy.v1.Volume
+	(*v1.ArchiveVolume)(nil),  // 45: hopcopy.v1.ArchiveVolume
+	(*v1.ObjectFailure)(nil),  // 46: hopcopy.v1.ObjectFailure
+	(*VerifyScan)(nil),        // 47: hopcopy.v1.VerifyScan
+	(*v1.Omissions)(nil),      // 48: hopcopy.v1.Omissions
+	(*v1.ObjectCounts)(nil),   // 49: hopcopy.v1.ObjectCounts
+	(*v1.WrittenObjects)(nil), // 50: hopcopy.v1.WrittenObjects
+	(*FinishTask)(nil),        // 51: hopcopy.v1.FinishTask
+	(*Scan)(nil),              // 52: hopcopy.v1.Scan
+	(*Task)(nil),              // 53: hopcopy.v1.Task
+	(*Report)(nil),            // 54: hopcopy.v1.Report
+	(*Grant)(nil),             // 55: hopcopy.v1.Grant
+	(*Segment)(nil),           // 56: hopcopy.v1.Segment
+	(v1.WaitCause)(0),         // 57: hopcopy.v1.WaitCause
 }
 var file_wire_state_proto_depIdxs = []int32{
 	8,  // 0: hopcopy.v1.Record.job:type_name -> hopcopy.v1.JobRecord
-	13, // 1: hopcopy.v1.Record.progress:type_name -> hopcopy.v1.ProgressRecord
-	18, // 2: hopcopy.v1.Record.gateway:type_name -> hopcopy.v1.GatewayRecord
-	22, // 3: hopcopy.v1.Record.segment:type_name -> hopcopy.v1.SegmentRecord
-	24, // 4: hopcopy.v1.Record.mark:type_name -> hopcopy.v1.Mark
-	10, // 5: hopcopy.v1.Record.control:type_name -> hopcopy.v1.ControlRecord
+	14, // 1: hopcopy.v1.Record.progress:type_name -> hopcopy.v1.ProgressRecord
+	19, // 2: hopcopy.v1.Record.gateway:type_name -> hopcopy.v1.GatewayRecord
+	23, // 3: hopcopy.v1.Record.segment:type_name -> hopcopy.v1.SegmentRecord
+	25, // 4: hopcopy.v1.Record.mark:type_name -> hopcopy.v1.Mark
+	11, // 5: hopcopy.v1.Record.control:type_name -> hopcopy.v1.ControlRecord
 	5,  // 6: hopcopy.v1.Record.batch:type_name -> hopcopy.v1.FinishedBatch
 	6,  // 7: hopcopy.v1.Record.details:type_name -> hopcopy.v1.FinishedDetails
-	25, // 8: hopcopy.v1.FinishedBatch.monthly_commitments:type_name -> hopcopy.v1.FinishedBatch.MonthlyCommitmentsEntry
-	26, // 9: hopcopy.v1.FinishedBatch.monthly_spend:type_name -> hopcopy.v1.FinishedBatch.MonthlySpendEntry
-	14, // 10: hopcopy.v1.FinishedBatch.tier_usages:type_name -> hopcopy.v1.TierUsage
+	26, // 8: hopcopy.v1.FinishedBatch.monthly_commitments:type_name -> hopcopy.v1.FinishedBatch.MonthlyCommitmentsEntry
+	27, // 9: hopcopy.v1.FinishedBatch.monthly_spend:type_name -> hopcopy.v1.FinishedBatch.MonthlySpendEntry
+	15, // 10: hopcopy.v1.FinishedBatch.tier_usages:type_name -> hopcopy.v1.TierUsage
 	8,  // 11: hopcopy.v1.FinishedJobs.records:type_name -> hopcopy.v1.JobRecord
-	35, // 12: hopcopy.v1.JobRecord.job:type_name -> hopcopy.v1.Job
+	36, // 12: hopcopy.v1.JobRecord.job:type_name -> hopcopy.v1.Job
 	0,  // 13: hopcopy.v1.JobRecord.phase:type_name -> hopcopy.v1.JobPhase
-	36, // 14: hopcopy.v1.JobRecord.outcome:type_name -> hopcopy.v1.JobState
+	37, // 14: hopcopy.v1.JobRecord.outcome:type_name -> hopcopy.v1.JobState
 	1,  // 15: hopcopy.v1.JobRecord.stop_cause:type_name -> hopcopy.v1.StopCause
-	27, // 16: hopcopy.v1.JobRecord.request_spec_hashes:type_name -> hopcopy.v1.JobRecord.RequestSpecHashesEntry
-	37, // 17: hopcopy.v1.JobRecord.pass:type_name -> hopcopy.v1.Pass
-	38, // 18: hopcopy.v1.JobRecord.fenced_gateways:type_name -> hopcopy.v1.Peer
-	28, // 19: hopcopy.v1.JobRecord.store_identities:type_name -> hopcopy.v1.JobRecord.StoreIdentitiesEntry
-	39, // 20: hopcopy.v1.JobRecord.history:type_name -> hopcopy.v1.HistorySample
-	9,  // 21: hopcopy.v1.JobRecord.separation:type_name -> hopcopy.v1.Separation
-	36, // 22: hopcopy.v1.JobRecord.state_before_stop:type_name -> hopcopy.v1.JobState
-	23, // 23: hopcopy.v1.JobRecord.wait:type_name -> hopcopy.v1.WaitRecord
-	12, // 24: hopcopy.v1.ControlRecord.links:type_name -> hopcopy.v1.LinkEstimate
-	29, // 25: hopcopy.v1.ControlRecord.target_vms:type_name -> hopcopy.v1.ControlRecord.TargetVmsEntry
-	11, // 26: hopcopy.v1.ControlRecord.link_rates:type_name -> hopcopy.v1.LinkRate
-	40, // 27: hopcopy.v1.LinkRate.link:type_name -> hopcopy.v1.Link
-	40, // 28: hopcopy.v1.LinkEstimate.link:type_name -> hopcopy.v1.Link
-	15, // 29: hopcopy.v1.ProgressRecord.pass:type_name -> hopcopy.v1.PassProgress
-	14, // 30: hopcopy.v1.ProgressRecord.tier_usage:type_name -> hopcopy.v1.TierUsage
-	15, // 31: hopcopy.v1.ProgressRecord.previous_pass:type_name -> hopcopy.v1.PassProgress
-	30, // 32: hopcopy.v1.TierUsage.pool_bytes:type_name -> hopcopy.v1.TierUsage.PoolBytesEntry
-	31, // 33: hopcopy.v1.TierUsage.link_discounts:type_name -> hopcopy.v1.TierUsage.LinkDiscountsEntry
-	32, // 34: hopcopy.v1.TierUsage.prior_pool_bytes:type_name -> hopcopy.v1.TierUsage.PriorPoolBytesEntry
-	41, // 35: hopcopy.v1.PassProgress.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	42, // 36: hopcopy.v1.PassProgress.listing_shards:type_name -> hopcopy.v1.ShardSet
-	43, // 37: hopcopy.v1.PassProgress.listed:type_name -> hopcopy.v1.Volume
-	16, // 38: hopcopy.v1.PassProgress.destinations:type_name -> hopcopy.v1.DestinationTotals
-	44, // 39: hopcopy.v1.PassProgress.archives:type_name -> hopcopy.v1.ArchiveVolume
-	45, // 40: hopcopy.v1.PassProgress.failures:type_name -> hopcopy.v1.ObjectFailure
-	46, // 41: hopcopy.v1.PassProgress.verification:type_name -> hopcopy.v1.VerifyScan
-	43, // 42: hopcopy.v1.DestinationTotals.needed:type_name -> hopcopy.v1.Volume
-	43, // 43: hopcopy.v1.DestinationTotals.unchanged:type_name -> hopcopy.v1.Volume
-	43, // 44: hopcopy.v1.DestinationTotals.verified:type_name -> hopcopy.v1.Volume
-	47, // 45: hopcopy.v1.DestinationTotals.omissions:type_name -> hopcopy.v1.Omissions
-	43, // 46: hopcopy.v1.DestinationTotals.reused:type_name -> hopcopy.v1.Volume
-	48, // 47: hopcopy.v1.DestinationTotals.listed_counts:type_name -> hopcopy.v1.ObjectCounts
-	48, // 48: hopcopy.v1.DestinationTotals.counts:type_name -> hopcopy.v1.ObjectCounts
-	33, // 49: hopcopy.v1.DestinationTotals.interrupted_counts:type_name -> hopcopy.v1.DestinationTotals.InterruptedCountsEntry
-	49, // 50: hopcopy.v1.DestinationTotals.written:type_name -> hopcopy.v1.WrittenObjects
-	49, // 51: hopcopy.v1.DestinationTotals.earlier_written:type_name -> hopcopy.v1.WrittenObjects
-	17, // 52: hopcopy.v1.DestinationTotals.finish:type_name -> hopcopy.v1.FinishScan
-	50, // 53: hopcopy.v1.FinishScan.task:type_name -> hopcopy.v1.FinishTask
-	51, // 54: hopcopy.v1.FinishScan.scan:type_name -> hopcopy.v1.Scan
-	38, // 55: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
-	2,  // 56: hopcopy.v1.GatewayRecord.status:type_name -> hopcopy.v1.GatewayStatus
-	20, // 57: hopcopy.v1.GatewayRecord.account:type_name -> hopcopy.v1.Account
-	52, // 58: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
-	53, // 59: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
-	19, // 60: hopcopy.v1.GatewayRecord.ring_position:type_name -> hopcopy.v1.RingPosition
-	54, // 61: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
-	21, // 62: hopcopy.v1.Account.vm_billing:type_name -> hopcopy.v1.VMBilling
-	55, // 63: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
-	56, // 64: hopcopy.v1.WaitRecord.cause:type_name -> hopcopy.v1.WaitCause
-	3,  // 65: hopcopy.v1.WaitRecord.stage:type_name -> hopcopy.v1.WaitStage
-	35, // 66: hopcopy.v1.Mark.job:type_name -> hopcopy.v1.Job
-	36, // 67: hopcopy.v1.Mark.outcome:type_name -> hopcopy.v1.JobState
-	1,  // 68: hopcopy.v1.Mark.stop_cause:type_name -> hopcopy.v1.StopCause
-	34, // 69: hopcopy.v1.Mark.request_spec_hashes:type_name -> hopcopy.v1.Mark.RequestSpecHashesEntry
-	38, // 70: hopcopy.v1.Mark.destination_gateways:type_name -> hopcopy.v1.Peer
-	46, // 71: hopcopy.v1.Mark.verification:type_name -> hopcopy.v1.VerifyScan
-	48, // 72: hopcopy.v1.DestinationTotals.InterruptedCountsEntry.value:type_name -> hopcopy.v1.ObjectCounts
-	73, // [73:73] is the sub-list for method output_type
-	73, // [73:73] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	28, // 16: hopcopy.v1.JobRecord.request_spec_hashes:type_name -> hopcopy.v1.JobRecord.RequestSpecHashesEntry
+	38, // 17: hopcopy.v1.JobRecord.pass:type_name -> hopcopy.v1.Pass
+	39, // 18: hopcopy.v1.JobRecord.fenced_gateways:type_name -> hopcopy.v1.Peer
+	29, // 19: hopcopy.v1.JobRecord.store_identities:type_name -> hopcopy.v1.JobRecord.StoreIdentitiesEntry
+	40, // 20: hopcopy.v1.JobRecord.history:type_name -> hopcopy.v1.HistorySample
+	10, // 21: hopcopy.v1.JobRecord.separation:type_name -> hopcopy.v1.Separation
+	37, // 22: hopcopy.v1.JobRecord.state_before_stop:type_name -> hopcopy.v1.JobState
+	24, // 23: hopcopy.v1.JobRecord.wait:type_name -> hopcopy.v1.WaitRecord
+	9,  // 24: hopcopy.v1.JobRecord.lost_writers:type_name -> hopcopy.v1.LostWriter
+	13, // 25: hopcopy.v1.ControlRecord.links:type_name -> hopcopy.v1.LinkEstimate
+	30, // 26: hopcopy.v1.ControlRecord.target_vms:type_name -> hopcopy.v1.ControlRecord.TargetVmsEntry
+	12, // 27: hopcopy.v1.ControlRecord.link_rates:type_name -> hopcopy.v1.LinkRate
+	41, // 28: hopcopy.v1.LinkRate.link:type_name -> hopcopy.v1.Link
+	41, // 29: hopcopy.v1.LinkEstimate.link:type_name -> hopcopy.v1.Link
+	16, // 30: hopcopy.v1.ProgressRecord.pass:type_name -> hopcopy.v1.PassProgress
+	15, // 31: hopcopy.v1.ProgressRecord.tier_usage:type_name -> hopcopy.v1.TierUsage
+	16, // 32: hopcopy.v1.ProgressRecord.previous_pass:type_name -> hopcopy.v1.PassProgress
+	31, // 33: hopcopy.v1.TierUsage.pool_bytes:type_name -> hopcopy.v1.TierUsage.PoolBytesEntry
+	32, // 34: hopcopy.v1.TierUsage.link_discounts:type_name -> hopcopy.v1.TierUsage.LinkDiscountsEntry
+	33, // 35: hopcopy.v1.TierUsage.prior_pool_bytes:type_name -> hopcopy.v1.TierUsage.PriorPoolBytesEntry
+	42, // 36: hopcopy.v1.PassProgress.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	43, // 37: hopcopy.v1.PassProgress.listing_shards:type_name -> hopcopy.v1.ShardSet
+	44, // 38: hopcopy.v1.PassProgress.listed:type_name -> hopcopy.v1.Volume
+	17, // 39: hopcopy.v1.PassProgress.destinations:type_name -> hopcopy.v1.DestinationTotals
+	45, // 40: hopcopy.v1.PassProgress.archives:type_name -> hopcopy.v1.ArchiveVolume
+	46, // 41: hopcopy.v1.PassProgress.failures:type_name -> hopcopy.v1.ObjectFailure
+	47, // 42: hopcopy.v1.PassProgress.verification:type_name -> hopcopy.v1.VerifyScan
+	44, // 43: hopcopy.v1.DestinationTotals.needed:type_name -> hopcopy.v1.Volume
+	44, // 44: hopcopy.v1.DestinationTotals.unchanged:type_name -> hopcopy.v1.Volume
+	44, // 45: hopcopy.v1.DestinationTotals.verified:type_name -> hopcopy.v1.Volume
+	48, // 46: hopcopy.v1.DestinationTotals.omissions:type_name -> hopcopy.v1.Omissions
+	44, // 47: hopcopy.v1.DestinationTotals.reused:type_name -> hopcopy.v1.Volume
+	49, // 48: hopcopy.v1.DestinationTotals.listed_counts:type_name -> hopcopy.v1.ObjectCounts
+	49, // 49: hopcopy.v1.DestinationTotals.counts:type_name -> hopcopy.v1.ObjectCounts
+	34, // 50: hopcopy.v1.DestinationTotals.interrupted_counts:type_name -> hopcopy.v1.DestinationTotals.InterruptedCountsEntry
+	50, // 51: hopcopy.v1.DestinationTotals.written:type_name -> hopcopy.v1.WrittenObjects
+	50, // 52: hopcopy.v1.DestinationTotals.earlier_written:type_name -> hopcopy.v1.WrittenObjects
+	18, // 53: hopcopy.v1.DestinationTotals.finish:type_name -> hopcopy.v1.FinishScan
+	51, // 54: hopcopy.v1.FinishScan.task:type_name -> hopcopy.v1.FinishTask
+	52, // 55: hopcopy.v1.FinishScan.scan:type_name -> hopcopy.v1.Scan
+	39, // 56: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
+	2,  // 57: hopcopy.v1.GatewayRecord.status:type_name -> hopcopy.v1.GatewayStatus
+	21, // 58: hopcopy.v1.GatewayRecord.account:type_name -> hopcopy.v1.Account
+	53, // 59: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
+	54, // 60: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
+	20, // 61: hopcopy.v1.GatewayRecord.ring_position:type_name -> hopcopy.v1.RingPosition
+	55, // 62: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
+	22, // 63: hopcopy.v1.Account.vm_billing:type_name -> hopcopy.v1.VMBilling
+	56, // 64: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
+	57, // 65: hopcopy.v1.WaitRecord.cause:type_name -> hopcopy.v1.WaitCause
+	3,  // 66: hopcopy.v1.WaitRecord.stage:type_name -> hopcopy.v1.WaitStage
+	36, // 67: hopcopy.v1.Mark.job:type_name -> hopcopy.v1.Job
+	37, // 68: hopcopy.v1.Mark.outcome:type_name -> hopcopy.v1.JobState
+	1,  // 69: hopcopy.v1.Mark.stop_cause:type_name -> hopcopy.v1.StopCause
+	35, // 70: hopcopy.v1.Mark.request_spec_hashes:type_name -> hopcopy.v1.Mark.RequestSpecHashesEntry
+	39, // 71: hopcopy.v1.Mark.destination_gateways:type_name -> hopcopy.v1.Peer
+	47, // 72: hopcopy.v1.Mark.verification:type_name -> hopcopy.v1.VerifyScan
+	49, // 73: hopcopy.v1.DestinationTotals.InterruptedCountsEntry.value:type_name -> hopcopy.v1.ObjectCounts
+	74, // [74:74] is the sub-list for method output_type
+	74, // [74:74] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_wire_state_proto_init() }
@@ -3550,14 +3630,14 @@ func file_wire_state_proto_init() {
 		(*Record_Batch)(nil),
 		(*Record_Details)(nil),
 	}
-	file_wire_state_proto_msgTypes[20].OneofWrappers = []any{}
+	file_wire_state_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_state_proto_rawDesc), len(file_wire_state_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,6 +33,9 @@ type Gateway struct {
 	s             *Simulator
 	controlLink   *link
 	leaseDeadline time.Time
+	// autonomy is that of the directive at lastDirective.
+	autonomy      *wire.Autonomy
+	lastDirective time.Time
 	hasExited     bool
 	// isActive is set for a step in which the process runs.
 	isActive bool
@@ -51,6 +54,7 @@ func newGateway(s *Simulator, vm VM) *Gateway {
 		VM:          vm,
 		FrozenUntil: s.Now.Add(vm.times.Boot),
 		SpeedFactor: 1,
+		taskTable:   newTaskTable(),
 		Counters: &wire.Report{
 			Address: vm.Launch.GatewayId + ":1", Grant: &wire.Grant{}, WaitTimes: &wire.WaitTimes{},
 		},
@@ -175,6 +179,12 @@ func (g *Gateway) beginStep() {
 		}
 		return
 	}
+	if g.Assignment != nil && g.s.Now.Sub(g.lastDirective) >= wire.MaxAutonomy &&
+		g.Assignment.GetSpec().IsEndpointRegion(g.Region.Name) {
+		g.isActive = false // It starts no store request.
+		g.sendReportIfDue()
+		return
+	}
 	g.startTasks()
 }
 
@@ -190,7 +200,7 @@ func (g *Gateway) applyDirective(directive *wire.Directive) {
 	if directive.Mode < g.Mode {
 		g.s.Check(g.s.wasRolledBack, "gateway mode returned from %v to %v", g.Mode, directive.Mode)
 	}
-	g.Mode = directive.Mode
+	g.Mode, g.autonomy, g.lastDirective = directive.Mode, directive.GetAutonomy(), g.s.Now
 	g.leaseDeadline = time.Unix(0, directive.LeaseDeadlineUnixNanos)
 	g.Assignment = cmp.Or(g.Assignment, directive.Assignment)
 	if directive.Topology != nil {

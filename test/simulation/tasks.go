@@ -22,6 +22,8 @@ const (
 	backlogSegmentCount        = 8
 	maxUncommittedSegmentCount = 4096
 	queueTimeout               = time.Second
+	meanTimeConstant           = 5 * time.Second
+	segmentCountMargin         = 2
 
 	outcomeStateLost = wire.TaskOutcome_TASK_OUTCOME_STATE_LOST
 )
@@ -80,9 +82,15 @@ type taskTable struct {
 	splitLimits map[uint64]uint32
 	// acceptedBytes and acceptedCount cover all segment tasks so far.
 	acceptedBytes, acceptedCount int64
-	sendRate                     decay.Sum
+	sendRate, meanSendRate       decay.Sum
+	meanSegmentRate              decay.Sum
 	// drainEndBytes is the value of the payload counter at which a drain has emptied the source queue.
 	drainEndBytes int64
+}
+
+func newTaskTable() taskTable {
+	empty := decay.Sum{TimeConstant: meanTimeConstant}
+	return taskTable{meanSendRate: empty, meanSegmentRate: empty}
 }
 
 func (t *Task) isReady(now time.Time) bool { return !t.readyTime.IsZero() && !now.Before(t.readyTime) }
@@ -150,7 +158,9 @@ func (g *Gateway) canSend() bool {
 func (g *Gateway) deliverPayload(mask uint32, size int64) {
 	g.sendRate.AddSample(g.s.Now, float64(size))
 	// A paced task asks for so little that the overlay's fair admission grants all of it.
-	g.deliverToTasks(mask, g.deliverToTasks(mask, size, true), false)
+	size = g.deliverToTasks(mask, size, true)
+	g.meanSendRate.AddSample(g.s.Now, float64(size))
+	g.deliverToTasks(mask, size, false)
 }
 
 // deliverToTasks returns the part of size that the paced tasks, or the others, do not take.
@@ -165,6 +175,9 @@ func (g *Gateway) deliverToTasks(mask uint32, size int64, arePaced bool) int64 {
 		}
 		sentBytes := min(size, missingBytes)
 		size -= sentBytes
+		if sentBytes == missingBytes && !task.GetSegment().IsBackground {
+			g.meanSegmentRate.AddSample(g.s.Now, 1)
+		}
 		for index := range task.acknowledgedBytes {
 			if mask&(1<<index) != 0 {
 				task.segment.object.DeliveredBytes[task.segment.rangeIndex][index] += sentBytes
@@ -207,7 +220,12 @@ func (g *Gateway) measureBacklog() (size, count int64) {
 // computeSegmentLimits returns Report.segment_bytes_limit and segment_count_limit.
 func (g *Gateway) computeSegmentLimits() (sizeLimit, countLimit int64) {
 	size, count := g.measureBacklog()
-	countLimit = g.acceptedCount - count + backlogSegmentCount
+	autonomousCount := g.meanSegmentRate.ComputePerSecond(
+		g.s.Now,
+	) * float64(
+		g.autonomy.GetRequestedSeconds(),
+	) * segmentCountMargin
+	countLimit = g.acceptedCount - count + backlogSegmentCount + int64(autonomousCount)
 	if g.s.Conditions.BacklogTime == 0 {
 		return math.MaxInt64 / 2, countLimit
 	}
@@ -217,7 +235,16 @@ func (g *Gateway) computeSegmentLimits() (sizeLimit, countLimit int64) {
 			units.Gbps(g.view.plannedGbps*g.view.computeSourceShare()).BytesPerSecond()/2)
 	}
 	backlogBytes := int64(bytesPerSecond * g.s.Conditions.BacklogTime.Seconds())
-	return g.acceptedBytes - size + max(backlogBytes, chunkBytes), countLimit
+	return g.acceptedBytes - size + max(
+		backlogBytes,
+		chunkBytes,
+	) + g.computeMeanBytes(
+		g.autonomy.GetRequestedSeconds(),
+	), countLimit
+}
+
+func (g *Gateway) computeMeanBytes(seconds uint32) int64 {
+	return int64(g.meanSendRate.ComputePerSecond(g.s.Now) * float64(seconds))
 }
 
 func (g *Gateway) finishTasks() {
@@ -253,7 +280,10 @@ func (g *Gateway) isExcess(task *Task) bool {
 	}
 	backlogBytes, _ := g.measureBacklog()
 	retainedBytes := g.sendRate.ComputePerSecond(g.s.Now) * (g.s.Conditions.BacklogTime + queueTimeout).Seconds()
-	return g.s.Conditions.BacklogTime == 0 || backlogBytes-size >= max(int64(retainedBytes), chunkBytes)
+	if g.s.Conditions.BacklogTime == 0 && g.autonomy == nil {
+		return true
+	}
+	return backlogBytes-size >= max(int64(retainedBytes), chunkBytes)+g.computeMeanBytes(g.autonomy.GetRetainedSeconds())
 }
 
 func (g *Gateway) isRevoked(task *Task) bool {

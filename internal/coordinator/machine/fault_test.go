@@ -2,6 +2,7 @@ package machine_test
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"testing"
 	"time"
@@ -17,14 +18,19 @@ import (
 var cheapestLink = profile.LinkKey{Src: "source", Dst: "cheap"}
 
 func TestKilledRelayIsReplacedAndForfeitsLittle(t *testing.T) {
-	s := newScenario(t, mainJobBytes, 10)
-	s.startJob(20 * time.Second)
-	relays := s.Provider.ListRunning("fast")
-	relays[0].Terminate()
-	s.RunFor(time.Second)
-	assert.Len(t, s.Provider.ListRunning("fast"), len(relays))
-	job := s.requireEnd(done)
-	assert.Less(t, float64(job.Bill.ForfeitedNanodollars), 0.003*float64(job.SpentNanodollars))
+	// With slack, the relay holds its part of the spend for up to a minute, which is the rest of this job.
+	for capFactor, maxForfeitShare := range map[float64]float64{1.35: 0.003, 10: 0.04} {
+		t.Run(fmt.Sprint(capFactor), func(t *testing.T) {
+			s := newScenario(t, mainJobBytes, capFactor)
+			s.startJob(20 * time.Second)
+			relays := s.Provider.ListRunning("fast")
+			relays[0].Terminate()
+			s.RunFor(time.Second)
+			assert.Len(t, s.Provider.ListRunning("fast"), len(relays))
+			job := s.requireEnd(done)
+			assert.Less(t, float64(job.Bill.ForfeitedNanodollars), maxForfeitShare*float64(job.SpentNanodollars))
+		})
+	}
 }
 
 func TestFrozenDestinationGatewayIsFenced(t *testing.T) {

@@ -21,6 +21,7 @@ type fleetOwner struct{ *job }
 func (o fleetOwner) FenceGateway(g *fleet.Gateway) {
 	if o.getSpec().IsDestinationRegion(g.Region) {
 		fencePeers(o.job, []*wire.Peer{{Id: g.ID, Region: g.Region}})
+		addLostWriter(o.job, g)
 	}
 }
 
@@ -123,8 +124,15 @@ func emitGatewayMessages(j *job) {
 		ListSplitLimits: j.dispatcher.ListSplitLimits,
 		BuildAssignment: func(g *fleet.Gateway) *wire.Assignment { return buildAssignment(j, g) },
 	}
+	var autonomy *wire.Autonomy
+	if !j.controller.separation.IsThrottled() { // A slow destination joins only the tasks that are yet to be assigned.
+		autonomy = wire.NewAutonomy(j.budget.Autonomy, j.budget.RemainingTime)
+	}
 	for _, g := range j.fleet.Gateways() {
 		state.Topology = j.publisher.Overlay().GetTopology(g.ID)
+		if state.Autonomy = nil; g.Region == j.getSpec().Source.Region {
+			state.Autonomy = autonomy
+		}
 		if directive := g.Stream.TakeDirective(g, state); directive != nil {
 			output.Directives = append(output.Directives, Directive{StreamID: g.Stream.ID(), Message: directive})
 		}

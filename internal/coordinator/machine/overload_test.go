@@ -151,5 +151,9 @@ func TestSlowLinkIsFoundAmongSaturatedVMs(t *testing.T) {
 	s.startJob(30 * time.Second)
 	s.Network.LinkFactors[profile.LinkKey{Src: "relay1", Dst: "east"}] = 0.01
 	s.requireRateAfter(recoveryTime, saturatedRate)
-	s.Check(s.CountEvents("link_slow") == 1, "%d links were reported as slow", s.CountEvents("link_slow"))
+	// A link that the plan has left is tested again, and then reported again.
+	s.Check(s.CountEvents("link_slow") == 1+s.CountEvents("link_retried"), "another link was reported as slow")
+	for _, event := range s.Events {
+		s.Check(event.Kind != "link_slow" || strings.Contains(event.Message, "relay1 -> east"), "%s", event.Message)
+	}
 }

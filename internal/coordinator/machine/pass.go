@@ -52,7 +52,8 @@ func (j *job) checkCompletion() {
 // the boot of their replacements. The coordinator may have been frozen or cut off.
 func markStaleAfterOutage(j *job) {
 	haveLeasesEnded := len(j.fleet.Gateways()) > 0 && !j.fleet.HasLease()
-	if j.needsGateways() && (haveLeasesEnded || j.fleet.ComputeSilence() > j.terms.Lease+j.timers.Boot) {
+	if j.needsGateways() &&
+		(haveLeasesEnded || j.fleet.ComputeSilence() > max(j.terms.Lease, j.fleet.Autonomy)+j.timers.Boot) {
 		j.pass.MarkStale()
 	}
 }

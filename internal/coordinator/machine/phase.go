@@ -45,6 +45,7 @@ func (j *job) reconcile() {
 	}
 	for j.budget = assessBudget(j); !j.isIdle(); j.budget = assessBudget(j) {
 		phase := j.record.Phase
+		j.fleet.Autonomy = j.budget.Autonomy
 		checkElapsedTime(j)
 		applyCoordinatorRental(j)
 		funding.RenewLeases(j.budget, j.cluster.clock.Now())

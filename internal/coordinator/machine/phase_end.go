@@ -139,7 +139,7 @@ func (j *job) stopGateways() {
 func (j *job) advanceRelease() {
 	j.controller.goal = fleet.Goal{}
 	j.stopGateways()
-	if len(j.fleet.Gateways()) > 0 {
+	if len(j.fleet.Gateways()) > 0 || awaitsLostWriters(j) {
 		return
 	}
 	record := j.record
@@ -163,7 +163,7 @@ func (j *job) advanceRelease() {
 	if record.Outcome.IsTerminal() {
 		discardSegments(j)
 		record.JobKey = nil
-		record.FencedGateways = nil
+		record.FencedGateways, record.LostWriters = nil, nil
 	}
 	if !j.cap.IsSet() && record.Outcome.IsTerminal() {
 		j.cap.SetDerivedAmount(j.checkpoint.ComputeFinalCost())

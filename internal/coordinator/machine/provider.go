@@ -75,6 +75,7 @@ func (p *providerView) HandleStartResult(gatewayID string, err error) {
 // HandleStopConfirmation records that the provider no longer bills a VM.
 func (p *providerView) HandleStopConfirmation(gatewayID string) {
 	if g, exists := p.table.lookupGateway(gatewayID); exists {
+		removeLostWriter(g.job, gatewayID)
 		g.job.fleet.Provider.ConfirmStop(g.Gateway)
 	}
 }

@@ -44,6 +44,8 @@ func (o taskOwner) CompleteTask(task *wire.Task, result *wire.TaskResult) {
 		}
 		if result.Outcome != wire.TaskOutcome_TASK_OUTCOME_DONE && !kind.Finish.ReleaseOnly {
 			o.record.Job.Reason += stagedDataWarning + result.Cause
+		} else if !kind.Finish.ReleaseOnly {
+			fenceLostWriters(o.job, kind.Finish.DestinationIndex)
 		}
 		if o.record.Phase == phaseCopy {
 			message := separation.DescribeDestination(o.getSpec(), int(kind.Finish.DestinationIndex)) + " is complete"

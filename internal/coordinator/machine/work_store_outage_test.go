@@ -9,6 +9,7 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
 func TestStopDuringAnOutageOfABilledWorkStoreIsMarkedAfterIt(t *testing.T) {
@@ -76,7 +77,7 @@ func TestSpendDoesNotDecreaseIfAnUnmarkedForfeitIsRolledBack(t *testing.T) {
 }
 
 func TestPauseWithAnUnmarkedForfeitEndsWithTheLeaseOrTheMark(t *testing.T) {
-	for name, outage := range map[string]time.Duration{"mark": time.Minute, "lease": time.Hour} {
+	for name, outage := range map[string]time.Duration{"mark": 2 * wire.MaxAutonomy, "lease": time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, 100*units.GB, 4)
 			s.LeaseDuration = 3 * time.Minute

@@ -78,7 +78,9 @@ type Meter struct {
 	mutex         sync.Mutex
 	grant         Grant
 	leaseDeadline time.Time
-	spent, held   units.Money
+	// requestDeadline is zero until it is set.
+	requestDeadline time.Time
+	spent, held     units.Money
 	// controlReserve is the part of the grant that only control traffic may spend.
 	controlReserve units.Money
 	// lowBalanceThreshold is zero once the signal for the current grant has been sent.
@@ -131,6 +133,13 @@ func (m *Meter) SetLeaseDeadline(deadline time.Time) {
 	m.leaseDeadline = deadline.Round(0)
 }
 
+// SetRequestDeadline makes store requests block from deadline on, until it is set again.
+func (m *Meter) SetRequestDeadline(deadline time.Time) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.requestDeadline = deadline.Round(0)
+}
+
 // SetPrice sets the price of sending to region. A region without a price costs the highest known price.
 func (m *Meter) SetPrice(region string, price units.USDPerGB) {
 	m.mutex.Lock()
@@ -144,10 +153,11 @@ func (m *Meter) SetPrice(region string, price units.USDPerGB) {
 // SpendOnRequests debits amount for count store requests. It blocks until the grant covers amount.
 func (m *Meter) SpendOnRequests(ctx context.Context, count int64, amount units.Money) error {
 	return m.awaitDebit(ctx, amount, func() (bool, error) {
-		if err := m.checkLease(time.Now()); err != nil {
+		now := time.Now()
+		if err := m.checkLease(now); err != nil {
 			return false, err
 		}
-		if amount > max(m.computeBalance(), 0) {
+		if amount > max(m.computeBalance(), 0) || hasExpired(m.requestDeadline, now) {
 			return false, nil
 		}
 		m.spent += amount

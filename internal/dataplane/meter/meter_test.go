@@ -87,3 +87,17 @@ func TestNothingIsSpentAfterTheLeaseDeadline(t *testing.T) {
 		require.Zero(t, meter.Snapshot().Spent)
 	})
 }
+
+func TestFreeRequestsBlockFromTheRequestDeadlineUntilItMoves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		meter := NewMeter(0)
+		meter.SetRequestDeadline(time.Now().Add(time.Minute))
+		require.NoError(t, meter.SpendOnRequests(t.Context(), 1, 0))
+		time.Sleep(time.Minute)
+		result := startCall(func() error { return meter.SpendOnRequests(t.Context(), 1, 0) })
+		time.Sleep(time.Second)
+		require.Empty(t, result)
+		meter.SetRequestDeadline(time.Now().Add(time.Minute))
+		require.NoError(t, <-result)
+	})
+}

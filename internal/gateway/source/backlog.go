@@ -6,6 +6,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/decay"
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
 const (
@@ -18,6 +19,8 @@ const (
 	// rateTimeConstant is that of the moving average of the dispatch rate.
 	rateTimeConstant       = time.Second
 	minBacklogSegmentCount = 8
+	// The work for a leader's absence follows the mean rate over meanTimeConstant.
+	meanTimeConstant = 5 * time.Second
 	// queueTimeout is how long a segment waits for its dispatch turn before it may be returned to the leader.
 	queueTimeout = time.Second
 )
@@ -51,13 +54,32 @@ type backlog struct {
 	roundTripTime, readLatency, inspectLatency time.Duration
 	// recentBytes and recentSegments measure the dispatch rate.
 	recentBytes, recentSegments decay.Sum
+	meanBytes, meanSegments     decay.Sum
+	autonomy                    *wire.Autonomy
 	// isBelowPlan is set from the return of a segment until the measured rate reaches half of plannedRate.
 	isBelowPlan bool
 }
 
 func newBacklog(chunkBytes units.Bytes, requestReport func()) *backlog {
 	empty := decay.Sum{TimeConstant: rateTimeConstant}
-	return &backlog{chunkBytes: chunkBytes, requestReport: requestReport, recentBytes: empty, recentSegments: empty}
+	emptyMean := decay.Sum{TimeConstant: meanTimeConstant}
+	return &backlog{
+		chunkBytes: chunkBytes, requestReport: requestReport, recentBytes: empty, recentSegments: empty,
+		meanBytes: emptyMean, meanSegments: emptyMean,
+	}
+}
+
+func (b *backlog) setAutonomy(autonomy *wire.Autonomy) {
+	b.updateState(func() { b.autonomy = autonomy })
+}
+
+// computeMeanWork returns what the gateway dispatches in seconds. Segments vary in size, so their count has a margin.
+func (b *backlog) computeMeanWork(now time.Time, seconds uint32) workload {
+	const countMargin = 2
+	return workload{
+		bytes:        units.Bytes(b.meanBytes.ComputePerSecond(now) * float64(seconds)),
+		segmentCount: int64(b.meanSegments.ComputePerSecond(now) * float64(seconds) * countMargin),
+	}
 }
 
 func (b *backlog) setPlannedRate(rate units.Gbps) {
@@ -88,6 +110,8 @@ func (b *backlog) recordDispatched(work workload) {
 		now := time.Now()
 		b.recentBytes.AddSample(now, float64(work.bytes))
 		b.recentSegments.AddSample(now, float64(work.segmentCount))
+		b.meanBytes.AddSample(now, float64(work.bytes))
+		b.meanSegments.AddSample(now, float64(work.segmentCount))
 		b.isBelowPlan = b.isBelowPlan && b.recentBytes.ComputePerSecond(now) < b.plannedRate.BytesPerSecond()/2
 	})
 }
@@ -98,6 +122,7 @@ func (b *backlog) removeExcessSegment(payloadBytes units.Bytes) (isRemoved bool)
 	b.updateState(func() {
 		seconds := (b.computeDuration() + queueTimeout).Seconds()
 		retainedBytes := max(units.Bytes(b.recentBytes.ComputePerSecond(time.Now())*seconds), b.chunkBytes)
+		retainedBytes += b.computeMeanWork(time.Now(), b.autonomy.GetRetainedSeconds()).bytes
 		isRemoved = b.accepted.bytes-b.dispatched.bytes-payloadBytes >= retainedBytes
 		if isRemoved {
 			b.dispatched = b.dispatched.addWorkload(workload{payloadBytes, 1})
@@ -134,7 +159,7 @@ func (b *backlog) computeLimit() workload {
 		// The plan stands in for the measured rate at the start. A CPU- or disk-bound gateway may never reach it.
 		bytesPerSecond = max(bytesPerSecond, b.plannedRate.BytesPerSecond()/2)
 	}
-	return b.dispatched.addWorkload(workload{
+	return b.dispatched.addWorkload(b.computeMeanWork(now, b.autonomy.GetRequestedSeconds())).addWorkload(workload{
 		bytes:        max(units.Bytes(bytesPerSecond*seconds), b.chunkBytes),
 		segmentCount: max(int64(b.recentSegments.ComputePerSecond(now)*seconds), minBacklogSegmentCount),
 	})

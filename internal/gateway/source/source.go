@@ -162,6 +162,9 @@ func (s *Source) UpdateTopology(topology *wire.Topology) {
 	}
 }
 
+// SetAutonomy sets the work that the source holds beyond what keeps it busy. It may be nil.
+func (s *Source) SetAutonomy(autonomy *wire.Autonomy) { s.backlog.setAutonomy(autonomy) }
+
 // FillReport sets the source's counters and its request for segments.
 func (s *Source) FillReport(report *wire.Report) {
 	report.LoadingBytes = s.loadingBytes.Load() // First, so that no chunk is missing from both counters.

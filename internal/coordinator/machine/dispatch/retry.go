@@ -45,6 +45,8 @@ func applyFailure(d *Dispatcher, g *fleet.Gateway, task *wire.Task, result *wire
 	case isIsolated && result.FailedDestinationMask&d.record.Separation.GetDownMask() != 0:
 	case !isIsolated && !isTransient(result.Outcome):
 		d.owner.FailTask(result)
+	case result.Outcome == wire.TaskOutcome_TASK_OUTCOME_INTERRUPTED &&
+		task.Id <= d.record.Separation.GetLastRevokedTaskId(): // The job has asked for it.
 	case g.IsActive():
 		d.Retry.recordFailure(result, findFailedLocation(task, result), d.clock.Now())
 	}

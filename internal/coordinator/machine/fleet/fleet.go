@@ -43,6 +43,8 @@ type Fleet struct {
 	Provider        *Provider
 	// UsesHostPool means that the quota of a region is the number of its connected hosts, unless its leases are final.
 	UsesHostPool bool
+	// Autonomy is how long the gateways continue without a leader. The owner keeps it up to date.
+	Autonomy time.Duration
 
 	clock  *policy.Clock
 	timers *policy.Timers

@@ -16,8 +16,11 @@ import (
 // stallDecayTime is how long an exhausted grant is remembered.
 const stallDecayTime = 5 * time.Second
 
-// spendCheckTime exceeds the spend that one report can settle after a silence.
+// spendCheckTime is the time constant of a gateway's mean spend.
 const spendCheckTime = 15 * time.Second
+
+// maxBurstGap is the most time that one report adds to a gateway's recent spend.
+const maxBurstGap = 3 * time.Second
 
 // State is the stage of a gateway's life. A gateway passes through them in order,
 // except that an overdue or suspected one becomes active when it reports.
@@ -129,6 +132,11 @@ func (g *Gateway) ComputeSpendRate() units.SpendRate {
 	return units.SpendRate(g.spendRate.ComputePerSecond(g.lastReport))
 }
 
+// ComputeMeanSpendRate is ComputeSpendRate over spendCheckTime.
+func (g *Gateway) ComputeMeanSpendRate() units.SpendRate {
+	return units.SpendRate(g.recentSpend.ComputePerSecond(g.lastReport))
+}
+
 // ExceedsSpendRate reports whether the gateway has recently reported more than rate plus burst.
 func (g *Gateway) ExceedsSpendRate(rate units.SpendRate, burst units.Money) bool {
 	return g.recentSpend.ComputeTotal(g.lastReport) > float64(rate.ComputeCost(spendCheckTime)+burst)
@@ -162,6 +170,7 @@ func (g *Gateway) ExtendLease(deadline time.Time) {
 // It removes the messages that are not counters from report.
 func (g *Gateway) ApplyReport(report *wire.Report) (previous *wire.Report) {
 	now := g.fleet.clock.Now()
+	gap := min(now.Sub(g.lastReport), wire.MaxAutonomy)
 	g.fleet.recordReportGap(g)
 	g.lastReport = now
 	g.recordMessage()
@@ -183,8 +192,10 @@ func (g *Gateway) ApplyReport(report *wire.Report) (previous *wire.Report) {
 	g.addAbandonedHandshakes(report)
 	g.Account.RecordReport(report.Grant, units.Money(report.Spent))
 	g.Account.AccrueVMTime(now)
-	g.spendRate.AddSample(now, float64(report.Spent-previous.Spent))
-	g.recentSpend.AddSample(now, float64(report.Spent-previous.Spent))
+	// A report after a silence holds the spend of all of it, which is no burst.
+	spent := float64(report.Spent - previous.Spent)
+	g.spendRate.AddSample(now, spent*min(1, float64(maxBurstGap)/float64(max(gap, 1))))
+	g.recentSpend.AddSample(now, spent*min(1, float64(spendCheckTime)/float64(max(gap, 1))))
 	if report.Blocked > 0 && (previous.Blocked == 0 || report.Grant.GetLimit() > previous.Grant.GetLimit()) {
 		g.stalls.AddSample(now, 1)
 	}

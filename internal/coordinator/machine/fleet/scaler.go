@@ -161,7 +161,7 @@ func (s *Scaler) retireExpiring(goal Goal) {
 		}
 		lease := g.Account.ComputeLeaseDuration()
 		remaining := g.Account.LeaseDeadline().Sub(f.clock.Now())
-		if g.IsActive() && remaining < finalReportTimeout+min(maxDrainDuration, lease/4) {
+		if g.IsActive() && remaining < FinalReportTimeout+min(maxDrainDuration, lease/4) {
 			f.owner.AddEvent("lease_ending", "replacing gateway %s in %s before its termination time", g.ID, g.Region)
 			f.longestExpiredLease = max(f.longestExpiredLease, lease)
 			g.Drain()
@@ -169,7 +169,7 @@ func (s *Scaler) retireExpiring(goal Goal) {
 				g.Stop()
 			}
 		}
-		if g.state == Draining && remaining < finalReportTimeout {
+		if g.state == Draining && remaining < FinalReportTimeout {
 			g.Stop()
 		}
 	}

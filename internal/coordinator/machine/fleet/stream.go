@@ -48,7 +48,9 @@ type Stream struct {
 // JobState is the part of a directive that comes from the job.
 type JobState struct {
 	// Topology is nil if the gateway is not in it.
-	Topology        *wire.Topology
+	Topology *wire.Topology
+	// Autonomy is nil unless the gateway is in the source region.
+	Autonomy        *wire.Autonomy
 	ListSplitLimits func(*Gateway) map[uint64]uint32
 	BuildAssignment func(*Gateway) *wire.Assignment
 }
@@ -117,6 +119,7 @@ func (s *Stream) TakeDirective(g *Gateway, job JobState) *wire.Directive {
 	directive := &wire.Directive{
 		Mode:                   selectMode(g.state),
 		LeaseDeadlineUnixNanos: g.Account.LeaseDeadline().UnixNano(),
+		Autonomy:               job.Autonomy,
 		SettledTaskIds:         s.settledTaskIDs,
 		CommittedBatchSequence: g.Record.BatchSequence,
 		SplitLimits:            job.ListSplitLimits(g),

@@ -7,13 +7,14 @@ import (
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/policy"
 )
 
-const finalReportTimeout = 3 * time.Second
+// FinalReportTimeout is how long a gateway may take to stop.
+const FinalReportTimeout = 3 * time.Second
 
 // ApplyTimeouts suspects silent gateways, and gives up those that are dead or that nothing would wait for.
 func ApplyTimeouts(f *Fleet) {
 	// If all gateways are silent, the coordinator is the more likely to be cut off.
 	silence := f.ComputeSilence()
-	if silence >= policy.ResponsiveInterval && silence < f.timers.Persistence {
+	if silence >= policy.ResponsiveInterval && silence < max(f.timers.Persistence, f.Autonomy) {
 		f.partitionEnd = f.clock.Now()
 	}
 	suspicionTimeout := f.timers.Suspicion + min(f.computeOverloadGrace(), f.timers.Suspicion)
@@ -49,7 +50,7 @@ func findLossCause(g *Gateway) string {
 	case g.state == Overdue &&
 		f.clock.HasElapsed(g.stateTime, (policy.MaxBootTimeouts-1)*f.Regions.computeBootTimeout(g.Region)):
 		return describeSilence(g)
-	case g.state == Stopping && f.clock.HasElapsed(g.stateTime, finalReportTimeout+f.computeOverloadGrace()):
+	case g.state == Stopping && f.clock.HasElapsed(g.stateTime, FinalReportTimeout+f.computeOverloadGrace()):
 		return fmt.Sprintf("no final report within %v", g.Age().Truncate(time.Second))
 	case g.state == Draining && g.isPresumedDead(f.timers.Replacement):
 		return describeSilence(g)

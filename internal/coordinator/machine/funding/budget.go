@@ -65,6 +65,8 @@ type Budget struct {
 	VMRate units.SpendRate
 	// ExcessLeaseCost is what final leases hold beyond the end of the copy and the usual lease.
 	ExcessLeaseCost units.Money
+	// Autonomy is how long the gateways should be able to continue without a leader.
+	Autonomy time.Duration
 	// IsStarved is set when the cap denies something that the job cannot continue without.
 	IsStarved bool
 
@@ -74,6 +76,8 @@ type Budget struct {
 	fleet      *fleet.Fleet
 	// refundableCost is prepaid lease time and allowances, which are refunded only when gateways stop.
 	refundableCost units.Money
+	// steadyRate is the spend of all gateways, without their VMs.
+	steadyRate units.SpendRate
 	// reserve is the part of the cap that grants and new gateways must leave free.
 	reserve units.Money
 	// isLeaseEnding is set if the cap denies the renewal of a lease that is about to end.
@@ -96,6 +100,7 @@ func Assess(projection Projection, terms *Terms, checkpoint *Checkpoint, gateway
 	available := b.ComputeUnspent() - b.refundableCost
 	b.Slack = replan.ComputeSlack(available, b.CheapestCost)
 	b.PlanSlack = max(available-b.PlannedCost, 0)
+	assessAutonomy(b)
 	switch b.Stage {
 	case Preparing:
 		b.reserve = b.VMRate.ComputeCost(renewalReserveDuration)

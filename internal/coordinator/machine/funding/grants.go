@@ -139,15 +139,22 @@ func (g grant) computeTargetBalance(share float64) units.Money {
 // maintainBalance recalls the grant, or raises it by at most the gateway's shortfall plus maxTopUp.
 func (g grant) maintainBalance(target, maxTopUp units.Money) {
 	blocked := units.Money(g.Record.Counters.Blocked)
+	autonomousTarget, autonomousLimit := computeAutonomousBalance(g.budget, g.Gateway)
 	switch free := g.computeBalance() - blocked; {
+	case free >= target.Scale(topUpThreshold) && free < autonomousTarget.Scale(topUpThreshold):
+		// It is not urgent, so it waits for a mark instead of taking what the present one leaves for leases.
+		increase := min(autonomousTarget-free, maxTopUp)
+		if increase >= autonomousTarget/8 && g.budget.requestCommitment(increase) {
+			g.raiseLimit(increase)
+		}
 	case free < target.Scale(topUpThreshold):
 		increase := min(target-free, g.computeShortfall()+maxTopUp)
 		isApplied := g.Record.Counters.Grant.GetSequence() == g.Account.Grant().GetSequence()
 		if increase >= target/8 || isApplied && increase > free {
 			g.raiseLimit(increase)
 		}
-	case free > recallThreshold*target:
-		g.IssueGrant(g.computeUsed() + blocked + target)
+	case free > max(recallThreshold*target, autonomousLimit):
+		g.IssueGrant(g.computeUsed() + blocked + max(target, autonomousTarget))
 	}
 }
 

@@ -45,7 +45,7 @@ func chooseLeaseDuration(b *Budget) time.Duration {
 		return min(min(b.RemainingTime, shortest)+margin, shortest)
 	}
 	affordable := units.ConvertSeconds(float64(b.PlanSlack) * leaseSlackShare / float64(max(b.VMRate, 1)))
-	return max(min(affordable, preferredLease), usual)
+	return max(min(affordable, preferredLease), usual, b.Autonomy*leaseRenewalDivisor/(leaseRenewalDivisor-1))
 }
 
 // RenewLeases extends the leases that are due.
@@ -63,6 +63,8 @@ func RenewLeases(b *Budget, now time.Time) {
 			b.IsStarved = b.IsStarved || remaining < min(duration, quote.DefaultLease)*3/4
 		case b.requestCommitment(cost):
 			g.ExtendLease(deadline)
+		case b.checkpoint.Failure != nil && remaining < fleet.FinalReportTimeout && g.State() != fleet.Suspected:
+			g.Stop() // No mark will renew its lease in time, and the end of that lease would forfeit its grant.
 		}
 	}
 }

@@ -136,7 +136,7 @@ func (t *Terms) ComputeLongestLease() time.Duration {
 	case t.isLeaseFixed:
 		return t.Lease
 	default:
-		return max(t.Lease, preferredLease)
+		return max(t.Lease, maxAutonomousLease)
 	}
 }
 
