@@ -12,6 +12,10 @@ import (
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
+// lateOutageShare of a job's cost stays unplanned for an outage of its whole fleet near the end, when too few bytes are
+// left to pay for it on cheaper routes. See journal/waiting-out-outages.md.
+const lateOutageShare = 0.0004
+
 // describeJob returns the work and the money that the job has left, for a plan.
 func describeJob(j *job) replan.Job {
 	content := j.pass.DescribeContent()
@@ -65,7 +69,7 @@ func describeJob(j *job) replan.Job {
 	}
 	// A stated cap must cover the finish. Later, only a plan that can spare it leaves it unspent.
 	if restart := describeRestart(j); j.record.IsAdmitted {
-		described.Reserve += restart.EstimateFinishCost()
+		described.Reserve += restart.EstimateFinishCost() + (j.ledger.Settled() + j.budget.PlannedCost).Scale(lateOutageShare)
 	} else {
 		described.Quote.Spent += restart.EstimateFinishCost() + estimateComparisonCost(j)
 		described.Quote.UnplannedCost = restart.ComputeMaxAttributeCost() + restart.UnpaidCost

@@ -16,7 +16,7 @@ const (
 
 	// The interval between probes is the age of the wait divided by probeIntervalDivisor, up to maxProbeInterval.
 	// A small slack lengthens it, up to that age.
-	probeIntervalDivisor = 10
+	probeIntervalDivisor = 20
 	maxProbeInterval     = 15 * time.Minute
 )
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/bitmask"
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/estimator"
 	"github.com/hopcopy/hopcopy/internal/plan/quote"
 	"github.com/hopcopy/hopcopy/internal/plan/solver"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -138,7 +139,7 @@ func selectUnfinished(r *Request) *Request {
 }
 
 // selectServed returns the request for the work that is sent now, and the cheapest cost of the rest,
-// which that request counts as spent.
+// which that request sets aside.
 func selectServed(r *Request) (served *Request, catchUpCost units.Money, err error) {
 	partition := r.job.Partition
 	separation := partition.Separation
@@ -147,19 +148,21 @@ func selectServed(r *Request) (served *Request, catchUpCost units.Money, err err
 	}
 	expected, later := splitDemands(slices.Concat(r.job.Expected.Demands, partition.Deferred), separation)
 	optimistic, _ := splitDemands(slices.Concat(r.job.Optimistic.Demands, partition.Deferred), separation)
+	var leastCost units.Money
 	if len(later) > 0 {
-		request := selectDestinations(r, separation.GetSeparatedMask(), later, later).buildQuoteRequest(r.estimates.FaultFree)
-		request.VMLimits = r.job.ExclusiveVMLimits // A region that is down has no VMs now.
-		request.ProviderVMLimits = nil
-		cheapest, err := quote.ComputeCheapest(request)
-		if err != nil {
+		catchUp := selectDestinations(r, separation.GetSeparatedMask(), later, later)
+		if catchUpCost, err = priceCatchUp(catchUp, r.estimates.FaultFree); err != nil {
 			return nil, 0, err
 		}
-		catchUpCost = cheapest.Cost.Ceiling
+		leastCost = catchUpCost
+		// Only the best rates seen may stop a job, because a store or a fleet that is slow now may recover.
+		if bestCost, err := priceCatchUp(catchUp, r.estimates.Best); err == nil {
+			leastCost = min(leastCost, bestCost)
+		}
 	}
 	served = selectDestinations(r, ^(partition.FinishedMask | separation.GetDownMask()), expected, optimistic)
-	served.job.Quote.Spent += catchUpCost
-	served.job.Reserve += catchUpCost.Scale(catchUpMargin)
+	served.job.Quote.Spent += leastCost
+	served.job.Reserve += catchUpCost - leastCost + catchUpCost.Scale(catchUpMargin)
 	served.vms.Limits = mergeVMs(r.vms.Limits)
 	for index := range bitmask.IterateIndexes(separation.GetDownMask()) {
 		if region := r.job.Quote.Spec.Destinations[index].Region; !served.job.Quote.Spec.IsEndpointRegion(region) {
@@ -167,6 +170,17 @@ func selectServed(r *Request) (served *Request, catchUpCost units.Money, err err
 		}
 	}
 	return served, catchUpCost, nil
+}
+
+func priceCatchUp(catchUp *Request, capacities estimator.Capacities) (units.Money, error) {
+	request := catchUp.buildQuoteRequest(capacities)
+	request.VMLimits = catchUp.job.ExclusiveVMLimits // A region that is down has no VMs now.
+	request.ProviderVMLimits = nil
+	cheapest, err := quote.ComputeCheapest(request)
+	if err != nil {
+		return 0, err
+	}
+	return cheapest.Cost.Ceiling, nil
 }
 
 // computeRequiredCap returns the least cap that pays for the work of served and for what it sets aside.
