@@ -57,6 +57,9 @@ func (g *gateway) buildState() *wire.Report {
 			MoneyNanos:  int64(stats.WaitTimes.Money),
 		},
 	}
+	if g.roles != nil {
+		report.FailedRequestCount = g.roles.stores.failedRequestCount.Load()
+	}
 	regions := slices.AppendSeq(slices.Collect(maps.Keys(spend.Links)), maps.Keys(stats.Links))
 	slices.Sort(regions)
 	for _, region := range slices.Compact(regions) {

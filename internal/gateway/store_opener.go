@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
@@ -34,6 +35,8 @@ type storeOpener struct {
 	session    *control.Session
 	checker    *identityChecker
 	warnings   *warningList
+
+	failedRequestCount atomic.Int64
 
 	mutex  sync.Mutex
 	opened []io.Closer
@@ -201,6 +204,7 @@ func (o *storeOpener) buildStoreOptions(location *hopcopyv1.Location) store.Opti
 			options.IsSentinel = matcher.IsPublishedLast // The listing reports an invalid pattern.
 		}
 	}
+	options.RecordFailure = func() { o.failedRequestCount.Add(1) }
 	options.Admit = func(ctx context.Context, usage store.Usage) error { return o.admitStoreUsage(ctx, usage) }
 	if location == spec.GetSource() && spec.GetSelection().RestoresArchives() {
 		options.RestoringJobID, options.HoldFee = o.config.Launch.GetJobId(), o.meter.HoldForRequest

@@ -3441,10 +3441,12 @@ type Report struct {
 	// The money that blocked operations are waiting for.
 	Blocked int64 `protobuf:"varint,6,opt,name=blocked,proto3" json:"blocked,omitempty"`
 	// Only the links whose counters changed on this stream.
-	Links         []*LinkReport `protobuf:"bytes,7,rep,name=links,proto3" json:"links,omitempty"`
-	RequestCount  int64         `protobuf:"varint,8,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
-	RequestSpent  int64         `protobuf:"varint,9,opt,name=request_spent,json=requestSpent,proto3" json:"request_spent,omitempty"`
-	BufferedBytes int64         `protobuf:"varint,10,opt,name=buffered_bytes,json=bufferedBytes,proto3" json:"buffered_bytes,omitempty"`
+	Links        []*LinkReport `protobuf:"bytes,7,rep,name=links,proto3" json:"links,omitempty"`
+	RequestCount int64         `protobuf:"varint,8,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	RequestSpent int64         `protobuf:"varint,9,opt,name=request_spent,json=requestSpent,proto3" json:"request_spent,omitempty"`
+	// The attempts of bucket requests that have failed with a transient error.
+	FailedRequestCount int64 `protobuf:"varint,740,opt,name=failed_request_count,json=failedRequestCount,proto3" json:"failed_request_count,omitempty"`
+	BufferedBytes      int64 `protobuf:"varint,10,opt,name=buffered_bytes,json=bufferedBytes,proto3" json:"buffered_bytes,omitempty"`
 	// A source gateway asks for segments until the payload_bytes, or the count, of all
 	// segment tasks that it has ever been given reaches one of these limits.
 	SegmentBytesLimit int64         `protobuf:"varint,11,opt,name=segment_bytes_limit,json=segmentBytesLimit,proto3" json:"segment_bytes_limit,omitempty"`
@@ -3588,6 +3590,13 @@ func (x *Report) GetRequestCount() int64 {
 func (x *Report) GetRequestSpent() int64 {
 	if x != nil {
 		return x.RequestSpent
+	}
+	return 0
+}
+
+func (x *Report) GetFailedRequestCount() int64 {
+	if x != nil {
+		return x.FailedRequestCount
 	}
 	return 0
 }
@@ -4467,7 +4476,7 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x0ehas_freed_name\x18\x83\x03 \x01(\bR\fhasFreedName\x12,\n" +
 	"\x11recounted_objects\x18\xf3\x02 \x01(\x03R\x10recountedObjects\x12-\n" +
 	"\x04scan\x18\x90\x03 \x01(\v2\x18.hopcopy.v1.ScanProgressR\x04scan\x121\n" +
-	"\x06verify\x18\x91\x03 \x01(\v2\x18.hopcopy.v1.VerifyResultR\x06verifyJ\x04\b]\x10^\"\xa7\f\n" +
+	"\x06verify\x18\x91\x03 \x01(\v2\x18.hopcopy.v1.VerifyResultR\x06verifyJ\x04\b]\x10^\"\xda\f\n" +
 	"\x06Report\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x05R\x03pid\x12'\n" +
@@ -4477,7 +4486,8 @@ const file_wire_control_proto_rawDesc = "" +
 	"\ablocked\x18\x06 \x01(\x03R\ablocked\x12,\n" +
 	"\x05links\x18\a \x03(\v2\x16.hopcopy.v1.LinkReportR\x05links\x12#\n" +
 	"\rrequest_count\x18\b \x01(\x03R\frequestCount\x12#\n" +
-	"\rrequest_spent\x18\t \x01(\x03R\frequestSpent\x12%\n" +
+	"\rrequest_spent\x18\t \x01(\x03R\frequestSpent\x121\n" +
+	"\x14failed_request_count\x18\xe4\x05 \x01(\x03R\x12failedRequestCount\x12%\n" +
 	"\x0ebuffered_bytes\x18\n" +
 	" \x01(\x03R\rbufferedBytes\x12.\n" +
 	"\x13segment_bytes_limit\x18\v \x01(\x03R\x11segmentBytesLimit\x12.\n" +

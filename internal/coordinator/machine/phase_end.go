@@ -16,7 +16,7 @@ import (
 const (
 	// drainTimeout bounds the wait for tasks that report no progress during a drain.
 	drainTimeout = 3 * time.Second
-	// slowStoreDrainTimeout replaces drainTimeout while a destination sends store requests, which may only be retries.
+	// slowStoreDrainTimeout replaces drainTimeout while a destination sends store requests that are no retries.
 	slowStoreDrainTimeout = time.Minute
 	// maxSuspensionDrain leaves time for the final reports before a local cluster that is stopping kills its nodes.
 	maxSuspensionDrain = 8 * time.Second

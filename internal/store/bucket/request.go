@@ -50,6 +50,7 @@ type Requester struct {
 	ClassifyError func(error) error
 
 	admit                                  store.AdmitFunc
+	recordFailure                          func()
 	payForListing                          func(context.Context, units.Bytes) (func(units.Bytes), error)
 	maxPageBytes                           units.Bytes
 	throttle                               *throttle.Throttle
@@ -140,7 +141,7 @@ type attempt struct {
 
 func newRequester(options store.Options) *Requester {
 	r := &Requester{admit: options.Admit, throttle: throttle.New(), settings: options.Settings, fees: options.Fees}
-	r.retryTimeout = outageTimeout
+	r.retryTimeout, r.recordFailure = outageTimeout, options.RecordFailure
 	r.readHedges.stalls, r.listingHedges.stalls, r.writeHedges.stalls = &r.stalls, &r.stalls, &r.stalls
 	r.isKeyBilled.Store(options.Fees.Key > 0)
 	r.validator.isSource = options.IsSource
@@ -208,6 +209,8 @@ func (r *Requester) RunRequest(ctx context.Context, request Request, send func(c
 		}
 		if history.lastErr = err; errors.Is(err, ErrHedged) {
 			history.hedgeCount++
+		} else if r.recordFailure != nil && retry.IsTransient(err) {
+			r.recordFailure()
 		}
 		return err
 	})

@@ -41,7 +41,7 @@ type Dispatcher struct {
 	Queue *segments.Queue
 	// LastProgress is when a gateway last reported a listing batch, a finished task or newly delivered bytes.
 	LastProgress time.Time
-	// LastDestinationRequest is when a gateway in a destination's region last reported a new store request.
+	// LastDestinationRequest is when a gateway in a destination's region last reported a store request that is no retry.
 	LastDestinationRequest time.Time
 	Retry                  Retry
 	Scans                  scans.Scheduler
@@ -164,7 +164,10 @@ func (d *Dispatcher) ApplyCounters(g *fleet.Gateway, previous *wire.Report) {
 	d.progress.TranscodedBytes += current.TranscodedBytes - previous.TranscodedBytes
 	d.progress.ResentBytes += current.ResentBytes - previous.ResentBytes
 	d.progress.ResentCost += current.ResentCost - previous.ResentCost
-	if current.RequestCount > previous.RequestCount && d.record.Job.GetSpec().IsDestinationRegion(g.Region) {
+	// Requests in flight count until they fail, so only a new maximum shows a request that is no retry.
+	if count := current.RequestCount - current.FailedRequestCount; count > g.MaxUnfailedRequestCount &&
+		d.record.Job.GetSpec().IsDestinationRegion(g.Region) {
+		g.MaxUnfailedRequestCount = count
 		d.LastDestinationRequest = d.clock.Now()
 	}
 	if len(g.Record.Tasks) == 0 {

@@ -76,6 +76,8 @@ type Gateway struct {
 	UnmarkedCharge *UnmarkedCharge
 	// UnexplainedSpend is what a relay has reported beyond the price of its billed bytes. It is not stored.
 	UnexplainedSpend units.Money
+	// MaxUnfailedRequestCount is the most store requests, less the failed ones, that it has reported. It is not stored.
+	MaxUnfailedRequestCount int64
 
 	fleet *Fleet
 	state State
