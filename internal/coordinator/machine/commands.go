@@ -55,6 +55,9 @@ func (c *Commands) SubmitJob(spec *hopcopyv1.JobSpec, requestID string) (string,
 		return summary.Job.Id, err
 	}
 	spec = proto.CloneOf(spec)
+	if err := takeOpenFailures(c.cluster, spec); err != nil {
+		return "", err
+	}
 	j, err := c.findUnfinishedJob(spec)
 	if err != nil {
 		return "", err

@@ -1,8 +1,10 @@
 package machine
 
 import (
+	"fmt"
 	"slices"
 
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/outage"
 )
 
@@ -32,6 +34,18 @@ func (w waitingJob) HasAnswered(reason outage.Reason) bool {
 		return w.fleet.Regions.HasAnswered(reason.Region) || !spec.IsEndpointRegion(reason.Region) ||
 			hasAnswerKey(w.cluster, outage.FormatRegionKey(reason.Region))
 	}
+}
+
+// takeOpenFailures removes the client's failures from spec. It returns one whose store has never answered.
+func takeOpenFailures(c *cluster, spec *hopcopyv1.JobSpec) error {
+	for _, location := range spec.ListLocations() {
+		if location.OpenFailure != "" && !hasAnswerKey(c, outage.FormatStoreKey(location)) {
+			return fmt.Errorf("%w: %q has answered no earlier job, so check its name and endpoint: %s",
+				ErrConflict, location.Url, location.OpenFailure)
+		}
+		location.OpenFailure = ""
+	}
+	return nil
 }
 
 func hasAnswerKey(c *cluster, key string) bool {

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -26,6 +27,7 @@ const accessCheckTimeout = 10 * time.Second
 
 // CheckStores checks on this machine the locations of a valid spec that isReachable accepts, and records their fees.
 // A source must be readable, a destination directory readable or absent, and a destination bucket writable.
+// An outage becomes the location's OpenFailure, on which the coordinator decides.
 // It returns the buckets whose declared region the credentials cannot confirm.
 func CheckStores(ctx context.Context, spec *hopcopyv1.JobSpec, remotes remote.File,
 	isReachable func(*hopcopyv1.Location) bool,
@@ -39,6 +41,8 @@ func CheckStores(ctx context.Context, spec *hopcopyv1.JobSpec, remotes remote.Fi
 			var err error
 			switch isUnconfirmed[index], err = inspectStore(ctx, spec, location, remotes); {
 			case err == nil, errors.Is(err, bucket.ErrInconclusive):
+			case errors.Is(err, store.ErrOutage) && !spec.GetDryRun():
+				location.OpenFailure = strings.ToValidUTF8(err.Error(), "\uFFFD")
 			case location == spec.GetSource():
 				errs[index] = fmt.Errorf("source: %w", SuggestSourceOptions(location, err))
 			case location.GetPartner() != "":
