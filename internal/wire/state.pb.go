@@ -1455,6 +1455,8 @@ func (x *LinkEstimate) GetGbpsPerVm() float64 {
 // ProgressRecord is the part of a job that changes with most reports.
 type ProgressRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of paced tasks that the stores have lately taken.
+	PacedTaskLimit float64 `protobuf:"fixed64,740,opt,name=paced_task_limit,json=pacedTaskLimit,proto3" json:"paced_task_limit,omitempty"`
 	// The spend of closed accounts and forfeited money.
 	ClosedSpend int64 `protobuf:"varint,1,opt,name=closed_spend,json=closedSpend,proto3" json:"closed_spend,omitempty"`
 	// The difference between the stored mark and the state that a new leader loaded.
@@ -1513,6 +1515,13 @@ func (x *ProgressRecord) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ProgressRecord.ProtoReflect.Descriptor instead.
 func (*ProgressRecord) Descriptor() ([]byte, []int) {
 	return file_wire_state_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ProgressRecord) GetPacedTaskLimit() float64 {
+	if x != nil {
+		return x.PacedTaskLimit
+	}
+	return 0
 }
 
 func (x *ProgressRecord) GetClosedSpend() int64 {
@@ -3233,8 +3242,9 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x04gbps\x18\x02 \x01(\x01R\x04gbps\"T\n" +
 	"\fLinkEstimate\x12$\n" +
 	"\x04link\x18\x01 \x01(\v2\x10.hopcopy.v1.LinkR\x04link\x12\x1e\n" +
-	"\vgbps_per_vm\x18\x02 \x01(\x01R\tgbpsPerVm\"\x84\x06\n" +
-	"\x0eProgressRecord\x12!\n" +
+	"\vgbps_per_vm\x18\x02 \x01(\x01R\tgbpsPerVm\"\xaf\x06\n" +
+	"\x0eProgressRecord\x12)\n" +
+	"\x10paced_task_limit\x18\xe4\x05 \x01(\x01R\x0epacedTaskLimit\x12!\n" +
 	"\fclosed_spend\x18\x01 \x01(\x03R\vclosedSpend\x12)\n" +
 	"\x10unverified_spend\x18\x02 \x01(\x03R\x0funverifiedSpend\x12#\n" +
 	"\rmark_sequence\x18\x03 \x01(\x04R\fmarkSequence\x12%\n" +

@@ -49,6 +49,7 @@ func (t *timeline) recordStep() {
 			units.ComputeRate(units.Bytes(t.data.SentBytes-t.sampledBytes), interval),
 			units.Gbps(job.Plan.GetThroughputGbps()),
 			len(t.s.Provider.Running), units.Bytes(t.data.SentBytes), units.Money(job.SpentNanodollars))
+		t.logStores()
 		t.lastSample = t.s.Now
 		t.sampledBytes = t.data.SentBytes
 	}
@@ -67,5 +68,27 @@ func (t *timeline) logPlan(plan *hopcopyv1.Plan) {
 		}
 		t.logEvent("route", "%.2f to %.2f Gbps at $%.4f/GB: %s",
 			route.Gbps, max(route.Gbps, route.MaxGbps), price, strings.Join(links, " "))
+	}
+}
+
+// logStores prints, for each store with a request limit, the minutes for which each of its key ranges has been busy.
+func (t *timeline) logStores() {
+	pacedCount := 0
+	for _, g := range t.s.Provider.Running {
+		for _, task := range g.Tasks {
+			if task.isPaced() {
+				pacedCount++
+			}
+		}
+	}
+	for index, store := range t.data.stores {
+		var busyMinutes []int
+		for _, r := range store.ranges {
+			busyMinutes = append(busyMinutes, int(r.busyTime.Minutes()))
+		}
+		if store.RequestsPerSecond > 0 {
+			t.logEvent("store", "store %d takes %.0f requests/s per range; busy minutes %v; %d paced tasks",
+				index, store.RequestsPerSecond, busyMinutes, pacedCount)
+		}
 	}
 }

@@ -292,6 +292,7 @@ func (c *controller) chooseTargets() map[string]int {
 	if j.record.Phase == phaseCopy {
 		maps.Copy(targets, c.planner.Target().VMs)
 		c.retainSurplusVMs(targets)
+		c.keepPacingGateways(targets)
 	} else if plan := c.forecast.Plan(); plan != nil {
 		maps.Copy(targets, plan.Message.CountVMsByRegion())
 	}
@@ -338,6 +339,17 @@ func chooseFinishTargets(j *job) map[string]int {
 		return availableTargets
 	}
 	return targets
+}
+
+// keepPacingGateways keeps the source gateways that paced tasks need. A plan would release them for the low byte rate
+// of small objects, which would lower that rate further.
+func (c *controller) keepPacingGateways(targets map[string]int) {
+	j := c.job
+	region := j.getSpec().Source.Region
+	if count := j.dispatcher.CountPacingGateways(); count > targets[region] {
+		admittedCount := int(j.record.Job.AdmittedPlan.GetVms()[region])
+		targets[region] = max(targets[region], min(count, admittedCount, computeVMLimits(j)[region]))
+	}
 }
 
 // retainSurplusVMs keeps the VMs of an earlier target for one boot, if the slack pays for that.

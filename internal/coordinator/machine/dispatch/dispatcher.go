@@ -63,7 +63,7 @@ func New(
 ) *Dispatcher {
 	return &Dispatcher{
 		Queue: segments.Separate(segments.NewQueue(), record.Separation.GetSeparatedMask()), LastProgress: clock.Now(),
-		Scans:  scans.Scheduler{Fleet: f},
+		Scans: scans.Scheduler{Fleet: f}, ramp: ramp{taskLimit: &progress.PacedTaskLimit},
 		record: record, progress: progress, fleet: f, clock: clock, owner: owner, sentBytes: map[*fleet.Gateway]units.Bytes{},
 	}
 }

@@ -55,10 +55,11 @@ func SpreadsSegments(spec *hopcopyv1.JobSpec) bool {
 }
 
 // ramp sets the number of paced tasks, each of which sends a dense segment at a part of one key range's limit.
-// It follows the stores' present rate from the tasks' durations alone, so a bucket that an earlier job has split,
-// or a new leader, reaches that rate within minutes. See journal/dispatch-order.md.
+// It follows the stores' present rate from the tasks' durations alone, so a bucket that an earlier job has split
+// reaches that rate within minutes. See journal/dispatch-order.md.
 type ramp struct {
-	taskLimit float64
+	// taskLimit is stored, because one quiet minute after a leader change would undo the ranges' progress toward a split.
+	taskLimit *float64
 	// fullPaceCount is the number of consecutive tasks with fullPaceShare.
 	fullPaceCount int
 	// tasks is keyed by task ID.
@@ -70,7 +71,15 @@ type pacedTask struct {
 	pacedSeconds float64
 }
 
-func (r *ramp) getTaskLimit() int { return int(math.Round(max(r.taskLimit, 1))) }
+func (r *ramp) getTaskLimit() int { return int(math.Round(max(*r.taskLimit, 1))) }
+
+// CountPacingGateways returns the source gateways that the paced tasks need once the stores take the next step.
+func (d *Dispatcher) CountPacingGateways() int {
+	if !d.Queue.Ready.HasDenseSegment() {
+		return 0
+	}
+	return int(math.Ceil(d.progress.PacedTaskLimit * splitGain / maxPacedTasksPerGateway))
+}
 
 func (r *ramp) recordTask(task *wire.Task, objectCount int64, now time.Time) {
 	if r.tasks == nil {
@@ -84,7 +93,7 @@ func (r *ramp) recordEnd(taskID uint64, isDone bool, now time.Time) {
 	const commitTime = 2500 * time.Millisecond
 	if paced, exists := r.tasks[taskID]; exists && isDone {
 		share := paced.pacedSeconds / max((now.Sub(paced.start)-commitTime).Seconds(), paced.pacedSeconds)
-		r.taskLimit = min(max(r.taskLimit, 1)+r.updateGain(share)*share-1, 2*float64(len(r.tasks))+tasksPerKeyRange)
+		*r.taskLimit = min(max(*r.taskLimit, 1)+r.updateGain(share)*share-1, 2*float64(len(r.tasks))+tasksPerKeyRange)
 	}
 	delete(r.tasks, taskID)
 }

@@ -42,6 +42,9 @@ func (r *Ready) FindSpreadSegment(kind Kind, demandMask uint32, openIndexes []ui
 	return selectLeastLoaded(candidates, openIndexes, &r.known, stripeBits), true
 }
 
+// HasDenseSegment reports whether an ordinary dense segment is yet to be assigned.
+func (r *Ready) HasDenseSegment() bool { return !r.ordinary.dense.IsEmpty() }
+
 // selectLeastLoaded bisects the known indexes, toward the half with fewer open segments per candidate.
 func selectLeastLoaded(
 	candidates *roaring64.Bitmap,
