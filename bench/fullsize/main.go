@@ -46,6 +46,7 @@ var (
 	hasExactListings = flag.Bool("exact-listings", false, "make the provider's listings neither stale nor empty")
 	hasStoreLimits   = flag.Bool("store-limits", false,
 		"apply the providers' request rates, key ranges and listing time")
+	hasFinalCheck      = flag.Bool("final-check", false, "add only the final check of --store-limits")
 	azureIngress       = flag.Float64("azure-gbps", 120, "ingress of an Azure storage account under --store-limits")
 	listingConcurrency = flag.Int("list-requests", 75, "concurrent listing requests under --store-limits")
 	outage             = flag.Duration("outage", 0, "cut off the last destination at 20%, at most until the first is done")

@@ -116,6 +116,9 @@ func (r *report) simulateJob(network *profile.Profile) error {
 	options := simulation.RunOptions{HasExactListings: *hasExactListings, TimelineInterval: *timelineInterval}
 	options.Outage = *outage
 	options.LongOutage = buildLongOutage()
+	if *hasFinalCheck {
+		options.CheckedKeysPerSecond = scenario.ComputeListingRate(*listingConcurrency)
+	}
 	options.Step = *step
 	options.KeysPerGB = *keysPerGB
 	if *hasLargeFaults {

@@ -37,6 +37,8 @@ type RunOptions struct {
 	Step time.Duration
 	// KeysPerGB, if positive, replaces scenario.KeysPerGB.
 	KeysPerGB float64
+	// CheckedKeysPerSecond, if positive, is the rate of one gateway's final check in a scenario without stores.
+	CheckedKeysPerSecond float64
 	// FailoverInterval, if positive, is the time between two deaths of the leader.
 	FailoverInterval time.Duration
 	// Timeline, if set, receives the faults, events and plans, and the delivered rate every TimelineInterval.
@@ -106,6 +108,7 @@ func RunScenario(events *scenario.Scenario, base *profile.Profile, options RunOp
 	if options.LongOutage.Target != "" && options.LongOutage.Phase == AtSubmit {
 		spec.RetryForSeconds = new(2 * options.LongOutage.Duration.Seconds()) // No earlier job has used the stores.
 	}
+	data.CheckedKeysPerSecond = options.CheckedKeysPerSecond
 	if len(events.Stores) > 0 && events.Stores[0].ListedKeysPerSecond > 0 {
 		listingSeconds := float64(data.countKeys()) / events.Stores[0].ListedKeysPerSecond
 		data.SegmentsPerStep = float64(data.CountSegments()) * conditions.Step.Seconds() / listingSeconds

@@ -36,9 +36,14 @@ type Store struct {
 // readLimits is keyed by provider.
 var readLimits = map[string]Store{"aws": {RequestsPerSecond: 5500}, "gcp": {RequestsPerSecond: 5000}}
 
+// ComputeListingRate returns the keys per second of requestCount concurrent listing requests.
+func ComputeListingRate(requestCount int) float64 {
+	const keysPerPage, pageSeconds = 1000, 0.15
+	return float64(requestCount) * keysPerPage / pageSeconds
+}
+
 // AddStoreLimits gives each endpoint the bucket of the provider that its region's name starts with.
 func (s *Scenario) AddStoreLimits(azureIngress units.Gbps, listingConcurrency int) {
-	const keysPerPage, pageSeconds = 1000, 0.15
 	destinations := map[string]Store{
 		"aws":   {RequestsPerSecond: 3500},
 		"gcp":   {RequestsPerSecond: 1000},
@@ -50,7 +55,7 @@ func (s *Scenario) AddStoreLimits(azureIngress units.Gbps, listingConcurrency in
 		store := destinations[provider]
 		if index == 0 {
 			store = readLimits[provider]
-			store.ListedKeysPerSecond = float64(listingConcurrency) * keysPerPage / pageSeconds
+			store.ListedKeysPerSecond = ComputeListingRate(listingConcurrency)
 		}
 		s.Stores = append(s.Stores, store)
 	}
