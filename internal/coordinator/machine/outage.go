@@ -112,7 +112,7 @@ func computeOutageBudget(j *job) units.Money {
 	if waitTime == 0 {
 		return 0
 	}
-	budget := estimateProbeCost(j).Scale(outage.EstimateMinProbeCount(j.timers, waitTime))
+	budget := estimateProbeCost(j, "").Scale(outage.EstimateMinProbeCount(j.timers, waitTime))
 	for region, count := range j.record.Job.Plan.GetVms() {
 		idleCost := j.terms.GetRegion(region).ComputeVMCost(j.timers.Persistence + j.timers.Boot + j.terms.Lease)
 		budget = min(budget+idleCost.Scale(float64(count)), units.MaxMoney)
@@ -120,11 +120,12 @@ func computeOutageBudget(j *job) units.Money {
 	return budget
 }
 
-// estimateProbeCost returns the cost of a probe that fails only once each region has a VM.
-func estimateProbeCost(j *job) (cost units.Money) {
+// estimateProbeCost returns the cost of a failing probe in probeRegion or, if that is empty, of a failing retry.
+func estimateProbeCost(j *job, probeRegion string) (cost units.Money) {
 	plannedVMs := j.record.Job.Plan.GetVms()
 	for _, region := range j.terms.GetProfile().Regions {
-		if plannedVMs[region.Name] > 0 || j.getSpec().IsEndpointRegion(region.Name) {
+		isUsed := plannedVMs[region.Name] > 0 || j.getSpec().IsEndpointRegion(region.Name)
+		if region.Name == probeRegion || probeRegion == "" && isUsed {
 			cost += region.ComputeVMCost(outage.EstimateProbeDuration(j.timers)) + j.terms.Allowances.Sum()
 		}
 	}
@@ -145,12 +146,12 @@ func (w waitingJob) IsProviderDown(region string) bool {
 	return w.cluster.provider.failure != nil || region != "" && w.cluster.provider.lacksHosts(region)
 }
 
-func (w waitingJob) CountAffordableProbes() float64 {
+func (w waitingJob) CountAffordableProbes(region string) float64 {
 	share := unadmittedProbeShare
 	if w.record.IsAdmitted {
 		share = admittedProbeShare
 	}
-	return share * float64(w.budget.Slack) / float64(max(estimateProbeCost(w.job), 1))
+	return share * float64(w.budget.Slack) / float64(max(estimateProbeCost(w.job, region), 1))
 }
 
 func observeOutage(j *job) *outage.Observation {

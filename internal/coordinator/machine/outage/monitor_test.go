@@ -15,10 +15,10 @@ import (
 // busyJob never releases its VMs.
 type busyJob struct{ hasAnswered bool }
 
-func (j busyJob) HasAnswered(Reason) bool      { return j.hasAnswered }
-func (busyJob) IsFleetIdle() bool              { return false }
-func (busyJob) IsProviderDown(string) bool     { return false }
-func (busyJob) CountAffordableProbes() float64 { return 0 }
+func (j busyJob) HasAnswered(Reason) bool            { return j.hasAnswered }
+func (busyJob) IsFleetIdle() bool                    { return false }
+func (busyJob) IsProviderDown(string) bool           { return false }
+func (busyJob) CountAffordableProbes(string) float64 { return 0 }
 
 func TestMonitorPausesAtTheTimeoutOfEachOutage(t *testing.T) {
 	const maxDuration = 9 * time.Hour

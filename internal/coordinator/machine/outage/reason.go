@@ -73,8 +73,9 @@ type Job interface {
 	IsFleetIdle() bool
 	// IsProviderDown reports whether the provider states that it can start no VM in region, or does not answer.
 	IsProviderDown(region string) bool
-	// CountAffordableProbes returns the number of probes that the cap's slack pays for.
-	CountAffordableProbes() float64
+	// CountAffordableProbes returns the number of probes that the cap's slack pays for, each with one VM in region or,
+	// if that is empty, in each region of the job.
+	CountAffordableProbes(region string) float64
 }
 
 func describeMarkFailure(err error) Reason {

@@ -132,7 +132,7 @@ func (m *Monitor) advanceStage(o *Observation) {
 			m.setReason(o, describeMarkFailure(o.MarkFailure))
 		}
 		wait.NextProbeUnixNanos = 0
-	case wait.NextProbeUnixNanos == 0 || wait.Region == "" || o.Job.CountAffordableProbes() < 1:
+	case wait.NextProbeUnixNanos == 0 || wait.Region == "" || o.Job.CountAffordableProbes(wait.Region) < 1:
 		// Without slack, the plan of a retry shows whether the job can still finish.
 		m.setStage(retrying, now)
 	default:
@@ -149,11 +149,14 @@ func (m *Monitor) setStage(stage wire.WaitStage, now time.Time) {
 }
 
 func (m *Monitor) releaseVMs(o *Observation, lastProbeTime time.Time) {
-	now := o.Clock.Now()
+	now, region := o.Clock.Now(), m.record.Wait.Region
+	if m.getStage() == retrying {
+		region = "" // The next probe may succeed too, and then be followed by another retry.
+	}
 	m.setStage(released, now)
 	if !m.isCauseVisible(o) {
 		interval := computeProbeInterval(now.Sub(m.getStart()), lastProbeTime.Sub(m.getStart()),
-			o.Job.CountAffordableProbes())
+			o.Job.CountAffordableProbes(region))
 		interval = max(interval, o.Timers.Replacement+o.Timers.Boot)
 		m.record.Wait.NextProbeUnixNanos = min(now.Add(interval).UnixNano(), lastProbeTime.UnixNano())
 	}
