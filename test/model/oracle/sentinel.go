@@ -48,7 +48,8 @@ func (t *target) hasUnsettledDirectory() bool {
 func (t *target) isWithdrawable() certainty {
 	copied := t.copy.object
 	if !t.hasSourceVersion(func(*Object) bool { return true }) {
-		return no
+		// A key of the file list is failed, and not removed, if the source lacks it.
+		return min(maybe, convertToCertainty(len(t.job.ListedKeys) > 0 && t.isSelected()))
 	}
 	if copied.IsCorrupt {
 		return maybe
