@@ -101,10 +101,11 @@ func (w *world) runJob(copied *history.Copy) {
 		submitted: make(chan struct{}), started: make(chan struct{}), checked: make(chan struct{}),
 	}
 	w.group = append(w.group, run)
+	submitTime := time.Now().Truncate(time.Second).Add(-time.Nanosecond) // S3 rounds modification times down.
 	startJob := sync.OnceFunc(func() {
 		w.buckets.RunLocked(func() {
 			run.expected = w.model.StartJob(copied, w.isCopy(copied.Source), time.Now())
-			w.jobsByID[run.id] = run.expected
+			run.expected.SubmitTime, w.jobsByID[run.id] = submitTime, run.expected
 		})
 	})
 	if len(run.predecessors) == 0 {

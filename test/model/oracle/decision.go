@@ -86,8 +86,12 @@ func (t *target) hasUnreadableSource() bool {
 // isRecent reports whether --min-age defers the source object in a job that has ended at endTime.
 func (t *target) isRecent(endTime time.Time) certainty {
 	const timePrecision = time.Second
-	if t.job.MinAge == 0 || t.source.object == nil || !t.isSelected() || t.isInCompleteDirectory() == no {
+	if t.source.object == nil || !t.isSelected() || t.isInCompleteDirectory() == no {
 		return no
+	} else if t.job.MinAge == 0 {
+		// The listing of a job that has waited for another may start before the model's view of it.
+		wasWrittenInWait := t.source.object.ModTime.After(t.job.SubmitTime) && !t.source.object.ModTime.After(t.job.startTime)
+		return min(maybe, convertToCertainty(t.isSentinel() && wasWrittenInWait))
 	}
 	// A version that a job has already delivered need not be deferred.
 	mayBeDelivered := t.expected&(outcomePresent|outcomeConsumed) != 0

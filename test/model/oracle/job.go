@@ -14,6 +14,8 @@ type Job struct {
 	*history.Copy
 	model     *Model
 	startTime time.Time
+	// SubmitTime precedes startTime if the job has waited for another.
+	SubmitTime time.Time
 	// isFromCopy means that the source has a .hopcopy directory in or above its root.
 	isFromCopy bool
 	// isRefused means that the job fails before any change, for its options.
