@@ -38,6 +38,7 @@ var providerErrors = map[string][]providerError{
 		{400, "RequestTimeout", "", reactionRetry},
 		{499, "ClientDisconnected", "", reactionRetry},
 		{400, "KMS.DisabledException", "", reactionPause},
+		{400, "KMS.AccessDeniedException", "", reactionPause},
 		{400, "KMS.NotFoundException", "", reactionPause},
 		{400, "AccessControlListNotSupported", "", reactionPause},
 		{400, "InvalidStorageClass", "", reactionPause},

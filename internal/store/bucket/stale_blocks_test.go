@@ -50,7 +50,9 @@ func TestUploadDiscardsUncommittedBlocksOfAnotherTool(t *testing.T) {
 
 // Azurite keeps the uncommitted blocks of a blob that is copied onto itself, so the proxy holds the other tool's.
 func TestUploadKeepsTheBlobBesideTheBlocksThatItDiscards(t *testing.T) {
-	for code, status := range map[string]int{"InvalidBlobOrBlock": 400, "BlockCountExceedsLimit": 409} {
+	for code, status := range map[string]int{
+		"InvalidBlobOrBlock": 400, "BlockCountExceedsLimit": 409, "RequestEntityTooLargeBlockCountExceedsLimit": 409,
+	} {
 		b := openProxiedBucket(t, "az", store.Options{})
 		require.NoError(t, b.direct.PutObject(t.Context(), "copy/key", []byte("previous"), map[string]string{"lane": "3"}))
 		var copyCount atomic.Int64
@@ -76,9 +78,13 @@ func TestUploadKeepsTheBlobBesideTheBlocksThatItDiscards(t *testing.T) {
 		writer := storetest.OpenWriter(t, b.store, "gateway")
 		large := storetest.SplitObject(storetest.GenerateObject("key", 2*units.KiB), units.KiB)
 		large.Upload.MD5 = new(md5.Sum(large.Object.Content))[:]
+		// By default, a job replaces only the version that it has inspected.
+		inspected := storetest.RequireObject(t, b.store, storetest.NewObject("key", []byte("previous")))
+		large.Upload.KeepsExisting, large.Upload.ReplaceableVersion = true, inspected.Version
 		large.PutParts(t, writer, 0, 1)
 		require.EqualValues(t, 1, copyCount.Load())
 		previous := storetest.RequireObject(t, b.store, storetest.NewObject("key", []byte("previous")))
+		require.NotEqual(t, inspected.Version, previous.Version)
 		attributes, err := b.store.ReadRange(t.Context(), previous, 0, nil)
 		require.NoError(t, err)
 		require.Equal(t, "3", attributes["-lane"])

@@ -16,7 +16,9 @@ import (
 )
 
 func isBlockConflict(err error) bool {
-	return bloberror.HasCode(err, bloberror.InvalidBlobOrBlock, bloberror.BlockCountExceedsLimit)
+	// The table of error codes and the page of Put Block name different codes for too many blocks.
+	return bloberror.HasCode(err, bloberror.InvalidBlobOrBlock, bloberror.BlockCountExceedsLimit,
+		"RequestEntityTooLargeBlockCountExceedsLimit")
 }
 
 // discardOtherBlocks discards all uncommitted blocks of the name, unless they are those of upload. The content of a
@@ -31,7 +33,11 @@ func (c *client) discardOtherBlocks(ctx context.Context, upload bucket.Upload) e
 	switch {
 	case err != nil || len(parts) == blockCount:
 	case isCommitted:
-		err = c.copyOntoItself(ctx, upload.Name, committed)
+		object := store.Object{Key: upload.Name, Version: store.Version(bucket.ParseETag(committed.ETag))}
+		_, err = bucket.RecordVersionChange(ctx, object,
+			func(ctx context.Context, object store.Object) (store.Version, error) {
+				return c.copyOntoItself(ctx, object, committed)
+			})
 	default:
 		err = c.deleteUncommittedBlob(ctx, upload.Name)
 	}
@@ -50,11 +56,13 @@ func (c *client) deleteUncommittedBlob(ctx context.Context, name string) error {
 		&blob.DeleteOptions{AccessConditions: &blob.AccessConditions{ModifiedAccessConditions: conditions}})
 }
 
-// copyOntoItself states the tier and the tags, which Copy Blob does not keep.
-func (c *client) copyOntoItself(ctx context.Context, name string, current blob.GetPropertiesResponse) error {
+// copyOntoItself states the tier and the tags, which Copy Blob does not keep. It returns the blob's new version.
+func (c *client) copyOntoItself(ctx context.Context, object store.Object, current blob.GetPropertiesResponse,
+) (store.Version, error) {
+	name := object.Key
 	api := c.api.NewBlobClient(name)
 	options := &blob.StartCopyFromURLOptions{
-		AccessConditions: encodeConditions(store.Version(bucket.ParseETag(current.ETag))), BlobTags: map[string]string{},
+		AccessConditions: encodeConditions(object.Version), BlobTags: map[string]string{},
 	}
 	if !bucket.Dereference(current.AccessTierInferred) {
 		options.Tier = (*blob.AccessTier)(current.AccessTier)
@@ -63,15 +71,16 @@ func (c *client) copyOntoItself(ctx context.Context, name string, current blob.G
 		response, err := bucket.SendRequest(ctx, c.requester, bucket.DescribeRead(name, 0),
 			func(ctx context.Context) (blob.GetTagsResponse, error) { return api.GetTags(ctx, nil) })
 		if err != nil {
-			return err
+			return "", err
 		}
 		for _, tag := range response.BlobTagSet {
 			options.BlobTags[bucket.Dereference(tag.Key)] = bucket.Dereference(tag.Value)
 		}
 	}
-	return c.requester.RunRequest(ctx, bucket.DescribeAssembly(name), func(ctx context.Context) error {
-		_, err := api.StartCopyFromURL(ctx, c.formatCopySource(ctx, name), options)
-		return err
+	request := bucket.DescribeAssembly(name)
+	return bucket.SendRequest(ctx, c.requester, request, func(ctx context.Context) (store.Version, error) {
+		response, err := api.StartCopyFromURL(ctx, c.formatCopySource(ctx, name), options)
+		return store.Version(bucket.ParseETag(response.ETag)), err
 	})
 }
 

@@ -31,9 +31,6 @@ var classByCode = map[string]error{
 
 	"ExpiredToken": bucket.ErrExpired, "TokenRefreshRequired": bucket.ErrExpired,
 	"InvalidAccessKeyId": bucket.ErrRevoked, "SignatureDoesNotMatch": bucket.ErrRevoked,
-	// An unusable KMS key fails the reads of its own objects, and every write.
-	"DisabledException": bucket.ErrDenied, "KMSInvalidStateException": bucket.ErrDenied,
-	"NotFoundException": bucket.ErrDenied, "InvalidKeyUsageException": bucket.ErrDenied,
 
 	"NoSuchBucket": store.ErrUnavailable, "NoSuchAccessPoint": store.ErrUnavailable, "InvalidToken": store.ErrUnavailable,
 	"AuthorizationHeaderMalformed": store.ErrUnavailable, "InvalidBucketState": store.ErrUnavailable,
@@ -51,7 +48,7 @@ var retentionMessages = []string{"protected by object lock", "is worm protected"
 
 func classifyError(err error) error {
 	if apiErr, hasCode := errors.AsType[smithy.APIError](err); hasCode {
-		code := strings.TrimPrefix(apiErr.ErrorCode(), "KMS.")
+		code, isFromKMS := strings.CutPrefix(apiErr.ErrorCode(), "KMS.")
 		if _, isThrottled := retry.DefaultThrottleErrorCodes[code]; isThrottled {
 			return bucket.ErrThrottled
 		}
@@ -60,6 +57,9 @@ func classifyError(err error) error {
 		}
 		if class, isListed := classByCode[code]; isListed {
 			return class
+		}
+		if isFromKMS {
+			return bucket.ErrDenied // An unusable key fails the reads of its own objects, and every write.
 		}
 		for _, message := range retentionMessages {
 			if strings.Contains(strings.ToLower(apiErr.ErrorMessage()), message) {
