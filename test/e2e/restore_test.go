@@ -265,6 +265,7 @@ func TestAzureRestoreKeepsEachTierAndDeletesItsCopies(t *testing.T) {
 	require.Equal(t, "canceled", fetchDocument[harness.Job](f, 0, "job", "status", waiting.ID).State)
 	process.WaitForResult()
 	require.Equal(t, originalVersions, listVersions())
+	require.Zero(t, archive.CountPreviousVersions())
 
 	process = f.cli.StartCommand(f.ctx, arguments...)
 	f.waitUntil("the last blob is requested again", func() bool { return len(archive.ListRehydrations()) == 4 })
@@ -272,6 +273,7 @@ func TestAzureRestoreKeepsEachTierAndDeletesItsCopies(t *testing.T) {
 	f.requireWithinCap(f.waitForJob(process, 0))
 	f.requireFiles(objects, true)
 	require.Equal(t, originalVersions, listVersions())
+	require.Zero(t, archive.CountPreviousVersions())
 	require.Len(t, archive.ListRehydrations(), 4)
 	for _, key := range archivedKeys {
 		_, _, err := source.direct.OpenObject(f.ctx, "run/"+key)

@@ -29,6 +29,8 @@ type CopyingRestorer interface {
 	StartRestoredCopy(ctx context.Context, object store.Object, copyName string) error
 	// InspectRestoredCopy deletes a copy that has failed. It returns store.ErrNotFound for that or a missing one.
 	InspectRestoredCopy(ctx context.Context, copyName string) (isReadable bool, _ error)
+	// DeletePreviousVersions deletes what a bucket with versioning keeps, and bills, of the deleted names with prefix.
+	DeletePreviousVersions(ctx context.Context, prefix string) error
 }
 
 // An objectRestorer makes the archived objects of a source readable. Only the provider stores their states, so no crash
@@ -128,7 +130,8 @@ func (r *objectRestorer) nameMissingPermission(err error) error {
 
 // DeleteRestoredCopies implements store.Restorer.
 func (r *objectRestorer) DeleteRestoredCopies(ctx context.Context) error {
-	if r.root.getCopyingRestorer() == nil {
+	restorer := r.root.getCopyingRestorer()
+	if restorer == nil {
 		return nil
 	}
 	prefix := r.root.getRestoredCopyPrefix()
@@ -139,7 +142,11 @@ func (r *objectRestorer) DeleteRestoredCopies(ctx context.Context) error {
 			}
 			return struct{}{}, err
 		})
-	if err := deletions(ctx, func(struct{}) error { return nil }); err != nil {
+	err := deletions(ctx, func(struct{}) error { return nil })
+	if err == nil {
+		err = restorer.DeletePreviousVersions(ctx, prefix)
+	}
+	if err != nil {
 		return fmt.Errorf("delete the source's restored copies %q: %w", prefix+"*", r.nameMissingPermission(err))
 	}
 	return nil

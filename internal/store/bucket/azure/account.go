@@ -44,7 +44,8 @@ var Provider = bucket.Provider{
 		bucket.OperationWrite:          `the SAS permission "w", and "t" for tags, or the role Storage Blob Data Contributor`,
 		bucket.OperationDeleteMetadata: deletePermission,
 		bucket.OperationDelete:         deletePermission,
-		bucket.OperationRestore:        `the SAS permissions "rwdl" or the role Storage Blob Data Contributor`,
+		bucket.OperationRestore: `the SAS permissions "rwdl" or the role Storage Blob Data Contributor; ` +
+			`with blob versioning, "rwdxl" or Storage Blob Data Owner`,
 	},
 	Configure: configureCredential, ExportCredential: exportCredential, IssueCredential: issueCredential,
 	ValidateSettings: validateSettings, NewClient: newClient,

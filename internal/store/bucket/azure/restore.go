@@ -7,6 +7,7 @@ import (
 
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/blob"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/bloberror"
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/container"
 
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/bucket"
@@ -46,6 +47,43 @@ func (c *client) InspectRestoredCopy(ctx context.Context, copyName string) (isRe
 	}
 	err = c.DeleteObject(ctx, copyName, store.Version(bucket.ParseETag(properties.ETag)))
 	return false, cmp.Or(err, store.ErrNotFound)
+}
+
+// DeletePreviousVersions implements bucket.CopyingRestorer.
+func (c *client) DeletePreviousVersions(ctx context.Context, prefix string) error {
+	options := container.ListBlobsFlatOptions{Prefix: &prefix, Include: container.ListBlobsInclude{Versions: true}}
+	for {
+		listed, err := bucket.SendRequest(ctx, c.requester, bucket.DescribeWrite(prefix),
+			func(ctx context.Context) (container.ListBlobsFlatResponse, error) {
+				return c.api.NewListBlobsFlatPager(&options).NextPage(ctx)
+			})
+		if store.IsObjectError(err) || errors.Is(err, bucket.ErrUnsupported) {
+			return nil // The account cannot have versions.
+		}
+		if err == nil {
+			err = bucket.VisitConcurrently(ctx, bucket.Dereference(listed.Segment).BlobItems, c.deletePreviousVersion)
+		}
+		if options.Marker = listed.NextMarker; err != nil || bucket.Dereference(options.Marker) == "" {
+			return err
+		}
+	}
+}
+
+func (c *client) deletePreviousVersion(ctx context.Context, item *container.BlobItem) error {
+	name, versionID := bucket.Dereference(item.Name), bucket.Dereference(item.VersionID)
+	if versionID == "" || bucket.Dereference(item.IsCurrentVersion) {
+		return nil
+	}
+	api, err := c.api.NewBlobClient(name).WithVersionID(versionID)
+	if err != nil {
+		return err
+	}
+	return c.requester.RunRequest(ctx, bucket.DescribeRead(name, 0), func(ctx context.Context) error {
+		if _, err := api.Delete(ctx, nil); !bloberror.HasCode(err, bloberror.BlobNotFound) {
+			return err
+		}
+		return nil
+	})
 }
 
 // getRestoredCopy reads request.CopyName in place of request.Version. Without that copy, the blob is archived again.
