@@ -32,3 +32,31 @@ Seven failed: two were already fixed by the decision per key and by the fence's 
 | Cloud Storage's retention policy (403) | A missing `storage.objects.delete` | A retention policy |
 | S3's conflict of a completion (409) | The same completion again | A new upload. A staged write is not aborted there, because with `--deliver-once` an upload that is gone counts as published |
 | A certificate that is not trusted | An outage after 20 s | Refused at once, unless the server has answered before |
+
+## Review against the providers' documentation
+
+A model that wrote none of this code or of the [restores](restores.md) read both against stored copies of the documentation: the S3 User Guide of June 2023,
+Azure's Copy Blob (2019), rehydration (2022) and versioning (2023) pages and its error table, and the SDKs in `go.mod`. No request reached a provider.
+
+| Assumption | Result | Source, and consequence |
+|---|---|---|
+| Copy Blob onto itself discards uncommitted blocks, and keeps the properties and metadata | Confirmed | Copy Blob |
+| The blob is replaceable afterwards | **Wrong, fixed** | Copy Blob changes the ETag, so the default publication failed the key as modified. The test had replaced unconditionally. The change is now recorded as a fence's is |
+| Deleting a restored Azure copy ends its bill | **Wrong, fixed** | Blob versioning: it becomes a previous version, billed as active data. At $0.021/GB, 1 PB would cost $21,000 in every month. The job now deletes the versions, and the fake keeps them. Soft delete is still outside the cap |
+| Too many blocks give `BlockCountExceedsLimit` | **Incomplete, fixed** | The error table has that code, and Put Block has `RequestEntityTooLargeBlockCountExceedsLimit` |
+| Four `KMS.*` codes mean an unusable key | **Incomplete, fixed** | No list by Amazon was found. Other clients handle `KMS.AccessDeniedException`, which with status 400 failed each key after its bytes were sent. Each `KMS.*` code that is not transient now pauses |
+| Intelligent-Tiering archives nothing below 128 KB or before 90 days; HEAD shows the tier and is no access | Confirmed | User Guide |
+| RestoreObject: 202, 200 and 409; no `Days` for Intelligent-Tiering; an extension costs only a request; the durations; 1,000 a second | Confirmed | SDK and User Guide. The fake enforces the statuses and `Days`, but not the rate. One page counts `Days` from the request, and another, like the code, from the completion |
+| Copy Blob rehydrates to another name, needs a tier, takes up to 15 hours, and bills no early deletion | Confirmed | Rehydration |
+| `BlobImmutableDueToLegalHold`, `RequestForbiddenByContainerEncryptionPolicy`, `InvalidAccessPointAliasError`, Cloud Storage's KMS, hold and policy reasons | Confirmed | The error table, the recorded responses of Azure's SDK tests, S3's API reference, and a client's copy of Google's table |
+| `NoSuchAccessPoint`, `InvalidAccessPoint`, and Azure's other four codes that the SDK lacks | Exist | Only other clients and quoted responses were found, and no prescribed reaction |
+| HEAD with `partNumber` works on an archived object | Not found | A refusal only prevents an adoption |
+| Copy Blob onto itself is synchronous | Not found | Any copy may be asynchronous, and then starts with an empty blob. Only a key that the job is about to replace gets one |
+| A pending restored copy can be deleted | Not found | Copy Blob says that a modification gets 409. A cancel would then leave the copies |
+
+Reading found no false `done` in the adoption of archived copies, and no grant that a fence drops. These remain:
+
+- Blocks are discarded before the publication's checks, and without a fence. That ends another tool's running upload of the key, and may change the ETag of a blob that the job then keeps.
+- The `Content-MD5` of a blob in blocks may come from `md5chksum` or a source blob's property, which nothing verifies. A wrong value is copied.
+- No access check finds that a versioned source lacks the permission to delete versions. A finished job then pauses, and a canceled one warns.
+- While its owner rehydrates a source blob, Copy Blob is refused, and each listing still meters the fee. That errs toward the cap.
