@@ -31,6 +31,8 @@ wait, as for outages, would need about 50.
   admitted plan plus 10%, and the remaining checks.
 - The storage of the copies depends on the plan's duration, and the plan on the money that storage leaves. The admission is solved again
   until the days stop growing. For 4 PB and 9 days of transfer, storage is most of the fee.
+- A rented coordinator and its standby run during the wait, for up to $0.55 an hour. That exceeds the transfer of a small job, so the quote
+  and the reserve have it. A cluster of one's own, or a pause until the restores are done, avoids it.
 - A fee is reserved once for all attempts of a request, and released if the provider refuses it. Metering it per attempt, as other requests
   are, would charge a throttled 5 TB object many times.
 - A request on a restored copy sets its expiry, and so can shorten another user's copy. Only a copy that would expire too soon gets one.

@@ -13,6 +13,7 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/internal/cli/render"
 	"github.com/hopcopy/hopcopy/internal/plan/quote"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
@@ -63,32 +64,48 @@ func (o *globalOptions) confirmRental(command *cobra.Command, unfinished *hopcop
 	return errNotConfirmed
 }
 
-// measureSource returns the size of the source's first maxSampledObjects objects.
-func (o *globalOptions) measureSource(ctx context.Context) (objectCount int64, size units.Bytes, _ error) {
+// A sourceSample describes the source's first maxSampledObjects objects.
+type sourceSample struct {
+	objectCount, archivedCount int64
+	size, archivedSize         units.Bytes
+}
+
+func (o *globalOptions) measureSource(ctx context.Context) (sample sourceSample, _ error) {
 	source, err := o.getRemotes().OpenStore(ctx, o.order.Spec.GetSource(), "")
 	if err != nil {
-		return 0, 0, err
+		return sample, err
 	}
 	defer source.Close()
 	for object, err := range source.List(ctx, store.KeyRange{}) {
 		if _, isOneObject := errors.AsType[*store.ObjectError](err); err != nil && !isOneObject {
-			return 0, 0, err
+			return sample, err
 		}
-		size += object.Size
-		objectCount++
-		if objectCount == maxSampledObjects {
+		sample.size += object.Size
+		if object.Class == store.ClassOffline {
+			sample.archivedCount++
+			sample.archivedSize += object.Size
+		}
+		if sample.objectCount++; sample.objectCount == maxSampledObjects {
 			break
 		}
 	}
-	return objectCount, size, nil
+	return sample, nil
 }
 
 func (o *globalOptions) printSampleQuote(ctx context.Context, output io.Writer, request quote.Request) error {
-	objectCount, size, err := o.measureSource(ctx)
+	sample, err := o.measureSource(ctx)
 	if err != nil {
 		return fmt.Errorf("list the source for a quote: %w", err)
 	}
-	extent := "all"
+	if sample.archivedCount > 0 {
+		fmt.Fprintf(
+			output,
+			"Archived: %s (%v). This quote omits the fees and the wait of a restore; --dry-run states them.\n",
+			render.FormatObjectCount(sample.archivedCount),
+			sample.archivedSize,
+		)
+	}
+	objectCount, size, extent := sample.objectCount, sample.size, "all"
 	if objectCount == maxSampledObjects {
 		extent = "only the first"
 	}

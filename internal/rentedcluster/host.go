@@ -52,7 +52,7 @@ func (h *host) GetRental() funding.CoordinatorRental {
 		EndTime: content.TerminationTime.Add(cloud.DefaultShutdownTime), ComputeNextCost: content.Settings.computeNextCost,
 		ExternalSpend: content.ExternalSpend, ExternalEndedJobIDs: content.ExternalEndedJobIDs,
 		WorkStoreURLs: content.Settings.ListWorkStoreURLs(), PendingEvents: content.PendingEvents,
-		Standby: h.keeper.getStatus().charge, Takeover: h.takeover,
+		WaitPrice: content.Settings.computeWaitPrice(), Standby: h.keeper.getStatus().charge, Takeover: h.takeover,
 	}
 }
 

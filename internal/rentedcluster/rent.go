@@ -132,6 +132,16 @@ func (s *Settings) computeNextCost(maxCost units.Money) units.Money {
 	return s.computeFirstCost(s.chooseLifetime(maxCost + s.computeFirstCost(maxLifetime)))
 }
 
+// computeWaitPrice bounds what a coordinator and its standby cost while they succeed each other.
+func (s *Settings) computeWaitPrice() units.USDPerHour {
+	lifetime, vmCount := min(minLaterLifetime, s.CoordinatorLifetime), 1.0
+	if s.Standby {
+		vmCount++
+	}
+	usedTime := lifetime - computeHandoverLead(lifetime)
+	return units.USDPerHour(vmCount * computeRentalCost(lifetime).USD() / usedTime.Hours())
+}
+
 // ApplyToQuote adds the coordinator's cost and the lease to request, which has its spec and its profile.
 // It also removes the relay regions of other providers.
 func (s *Settings) ApplyToQuote(request *quote.Request) {

@@ -21,7 +21,11 @@ func startTenure(lifetime time.Duration) tenure { return tenure{lifetime, time.N
 
 // computeHandoverTime returns when the VM hands over if it leads, and is replaced if it is the standby.
 func (t tenure) computeHandoverTime() time.Time {
-	return t.TerminationTime.Add(-min(maxHandoverLead, t.Lifetime*2/5))
+	return t.TerminationTime.Add(-computeHandoverLead(t.Lifetime))
+}
+
+func computeHandoverLead(lifetime time.Duration) time.Duration {
+	return min(maxHandoverLead, lifetime*2/5)
 }
 
 // computePauseTime returns when the jobs pause unless another VM outlasts this one.

@@ -270,6 +270,8 @@ type RestorePlan struct {
 	CheckNanodollars        int64   `protobuf:"varint,7,opt,name=check_nanodollars,json=checkNanodollars,proto3" json:"check_nanodollars,omitempty"`
 	CheckCount              int32   `protobuf:"varint,8,opt,name=check_count,json=checkCount,proto3" json:"check_count,omitempty"`
 	MinCheckIntervalSeconds float64 `protobuf:"fixed64,9,opt,name=min_check_interval_seconds,json=minCheckIntervalSeconds,proto3" json:"min_check_interval_seconds,omitempty"`
+	// The cost of rented coordinators during wait_seconds. The plan's cost includes it.
+	CoordinatorNanodollars int64 `protobuf:"varint,12,opt,name=coordinator_nanodollars,json=coordinatorNanodollars,proto3" json:"coordinator_nanodollars,omitempty"`
 	// The objects' shares of the rest of the plan's cost, and of its duration.
 	TransferNanodollars int64   `protobuf:"varint,10,opt,name=transfer_nanodollars,json=transferNanodollars,proto3" json:"transfer_nanodollars,omitempty"`
 	TransferSeconds     float64 `protobuf:"fixed64,11,opt,name=transfer_seconds,json=transferSeconds,proto3" json:"transfer_seconds,omitempty"`
@@ -370,6 +372,13 @@ func (x *RestorePlan) GetMinCheckIntervalSeconds() float64 {
 	return 0
 }
 
+func (x *RestorePlan) GetCoordinatorNanodollars() int64 {
+	if x != nil {
+		return x.CoordinatorNanodollars
+	}
+	return 0
+}
+
 func (x *RestorePlan) GetTransferNanodollars() int64 {
 	if x != nil {
 		return x.TransferNanodollars
@@ -394,7 +403,7 @@ const file_hopcopy_v1_archive_proto_rawDesc = "" +
 	"\x04tier\x18\x01 \x01(\x0e2\x17.hopcopy.v1.ArchiveTierR\x04tier\x12.\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x18.hopcopy.v1.RestoreStateR\x05state\x12\x18\n" +
 	"\aobjects\x18\x03 \x01(\x03R\aobjects\x12\x14\n" +
-	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\"\xa9\x03\n" +
+	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\"\xe2\x03\n" +
 	"\vRestorePlan\x12\x18\n" +
 	"\aobjects\x18\x01 \x01(\x03R\aobjects\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x12\n" +
@@ -405,7 +414,8 @@ const file_hopcopy_v1_archive_proto_rawDesc = "" +
 	"\x11check_nanodollars\x18\a \x01(\x03R\x10checkNanodollars\x12\x1f\n" +
 	"\vcheck_count\x18\b \x01(\x05R\n" +
 	"checkCount\x12;\n" +
-	"\x1amin_check_interval_seconds\x18\t \x01(\x01R\x17minCheckIntervalSeconds\x121\n" +
+	"\x1amin_check_interval_seconds\x18\t \x01(\x01R\x17minCheckIntervalSeconds\x127\n" +
+	"\x17coordinator_nanodollars\x18\f \x01(\x03R\x16coordinatorNanodollars\x121\n" +
 	"\x14transfer_nanodollars\x18\n" +
 	" \x01(\x03R\x13transferNanodollars\x12)\n" +
 	"\x10transfer_seconds\x18\v \x01(\x01R\x0ftransferSeconds*]\n" +

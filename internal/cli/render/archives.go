@@ -25,7 +25,7 @@ type restoreDocument struct {
 	FeeUSD      float64 `json:"fee_usd"`
 	WaitSeconds float64 `json:"wait_seconds"`
 	Days        int32   `json:"days"`
-	ChecksUSD   float64 `json:"checks_usd,omitempty"`
+	WaitUSD     float64 `json:"wait_usd,omitempty"`
 }
 
 // listRestorePlans returns the quotes of archivesDocument.Restores, with their tiers.
@@ -57,7 +57,7 @@ func buildArchivesDocument(job *hopcopyv1.Job) *archivesDocument {
 	for i, plan := range plans {
 		document.Restores = append(document.Restores, restoreDocument{
 			Tier: tiers[i].Name(), Objects: plan.Objects, Bytes: plan.Bytes, FeeUSD: units.Money(plan.FeeNanodollars).USD(),
-			WaitSeconds: plan.WaitSeconds, Days: plan.Days, ChecksUSD: restore.SumCheckCost(plan).USD(),
+			WaitSeconds: plan.WaitSeconds, Days: plan.Days, WaitUSD: restore.SumWaitCost(plan).USD(),
 		})
 	}
 	return document
@@ -81,8 +81,8 @@ func printArchives(output io.Writer, job *hopcopyv1.Job) {
 		if job.GetRestorePlan() == nil {
 			fmt.Fprintf(output, "'--archived restore --restore-tier %s --dry-run' adds their transfer\n", tiers[i].Name())
 		} else {
-			fmt.Fprintf(output, "the quote includes both, and %v for %d listings\n",
-				restore.SumCheckCost(plan), plan.CheckCount)
+			fmt.Fprintf(output, "the quote includes both, and %v for the wait with its %d listings\n",
+				restore.SumWaitCost(plan), plan.CheckCount)
 		}
 	}
 }

@@ -41,6 +41,7 @@ func buildRestorePlan(j *job) *hopcopyv1.RestorePlan {
 	needs, listingTime := getRestoreNeeds(j), time.Duration(j.progress.Pass.ListingNanos)
 	plan, minInterval := needs.BuildPlan(max(j.restoreDays, restore.MinDays)), restore.ComputeMinCheckInterval(listingTime)
 	plan.CheckNanodollars, plan.MinCheckIntervalSeconds = int64(estimateCheckCost(j, listingTime)), minInterval.Seconds()
+	plan.CoordinatorNanodollars = int64(estimateCoordinatorCost(j, units.ConvertSeconds(plan.WaitSeconds)))
 	plan.CheckCount = 1 // The listing that makes the requests.
 	if plan.Objects > 0 {
 		plan.CheckCount += int32(needs.CountChecks(0, minInterval))
@@ -51,7 +52,11 @@ func buildRestorePlan(j *job) *hopcopyv1.RestorePlan {
 // estimateCheckCost returns the cost of a listing on new VMs.
 func estimateCheckCost(j *job, listingTime time.Duration) units.Money {
 	restart := describeRestart(j)
-	restart.CoordinatorCost = j.cluster.config.Rental.Coordinator.Cost
+	for _, charge := range j.record.Job.Bill.GetVms() {
+		if !j.terms.GetProfile().HasRegion(charge.Region) {
+			restart.CoordinatorCost += units.Money(charge.Nanodollars)
+		}
+	}
 	cost := restart.EstimateListingCost()
 	for _, name := range j.getSpec().ListEndpointRegions() {
 		region := j.terms.GetRegion(name)
@@ -60,8 +65,12 @@ func estimateCheckCost(j *job, listingTime time.Duration) units.Money {
 	return cost
 }
 
+func estimateCoordinatorCost(j *job, waitTime time.Duration) units.Money {
+	return j.cluster.config.Rental.Coordinator.WaitPrice.ComputeCost(max(waitTime, 0))
+}
+
 func sumRestoreCost(plan *hopcopyv1.RestorePlan) units.Money {
-	return units.Money(plan.FeeNanodollars) + restore.SumCheckCost(plan)
+	return units.Money(plan.FeeNanodollars) + restore.SumWaitCost(plan)
 }
 
 // computeAwaitedShare returns the part of the RestorePlan's objects that the pass has deferred.
@@ -82,10 +91,11 @@ func sealRestores(j *job) {
 		if view.RestoreStartTime == nil || needs.CountUnrequested() > 0 {
 			view.RestoreStartTime = timestamppb.New(now)
 		}
-		checkCount := needs.CountChecks(now.Sub(view.RestoreStartTime.AsTime()),
-			units.ConvertSeconds(plan.MinCheckIntervalSeconds))
+		age := now.Sub(view.RestoreStartTime.AsTime())
+		checkCount := needs.CountChecks(age, units.ConvertSeconds(plan.MinCheckIntervalSeconds))
+		coordinatorCost := estimateCoordinatorCost(j, units.ConvertSeconds(plan.WaitSeconds)-age)
 		transferCost := units.Money(plan.TransferNanodollars).Scale(awaitedCostMargin * computeAwaitedShare(j))
-		j.record.UnlistedCost = int64(transferCost) + plan.CheckNanodollars*int64(checkCount)
+		j.record.UnlistedCost = int64(transferCost+coordinatorCost) + plan.CheckNanodollars*int64(checkCount)
 	default:
 		view.RestoreStartTime = nil
 	}

@@ -108,3 +108,16 @@ func TestRestoredCopiesOutlastALongPlan(t *testing.T) {
 	storageUSD := 0.023 / 30 * float64(plan.Days) * units.Bytes(plan.Bytes).Gigabytes()
 	require.Greater(t, units.Money(plan.FeeNanodollars).USD(), storageUSD)
 }
+
+func TestRestoreQuoteHasTheCoordinatorsOfItsWait(t *testing.T) {
+	t.Parallel()
+	var requiredCosts []units.Money
+	for _, waitPrice := range []units.USDPerHour{0, 0.5} {
+		s := newArchivedScenario(t, 10*units.GB, new(int64(units.Dollar)))
+		s.Rental.Coordinator = buildCoordinatorRental(s.simulator)
+		s.Rental.Coordinator.WaitPrice = waitPrice
+		s.ElectLeader()
+		requiredCosts = append(requiredCosts, units.Money(s.runJob(refused).RequiredCostNanodollars))
+	}
+	require.InEpsilon(t, 48*0.5, (requiredCosts[1] - requiredCosts[0]).USD(), 0.03)
+}

@@ -54,9 +54,9 @@ func (n Needs) BuildPlan(days int) *hopcopyv1.RestorePlan {
 	return plan
 }
 
-// SumCheckCost returns the cost of the listings that plan adds.
-func SumCheckCost(plan *hopcopyv1.RestorePlan) units.Money {
-	return units.Money(plan.CheckNanodollars * int64(plan.CheckCount))
+// SumWaitCost returns the cost of the listings and the coordinators during the wait of plan.
+func SumWaitCost(plan *hopcopyv1.RestorePlan) units.Money {
+	return units.Money(plan.CheckNanodollars*int64(plan.CheckCount) + plan.CoordinatorNanodollars)
 }
 
 // CountUnrequested returns the number of objects that had no restore when they were listed.

@@ -50,6 +50,8 @@ type CoordinatorRental struct {
 	EndTime time.Time
 	// ComputeNextCost returns what the coordinator of a rerun adds to a cap.
 	ComputeNextCost func(maxCost units.Money) units.Money
+	// WaitPrice is what further coordinators and standbys cost a job that outlasts this one.
+	WaitPrice units.USDPerHour
 	// ExternalSpend is what the jobs of the cluster's other work stores have spent of the monthly budget, by month.
 	ExternalSpend map[string]units.Money
 	// ExternalEndedJobIDs are the jobs of those work stores that have ended.

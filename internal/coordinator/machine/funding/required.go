@@ -78,10 +78,7 @@ func (r Restart) ComputeRelistedWorkCost() units.Money {
 // EstimateListingCost returns what the job spends on further listings, if nothing has changed.
 func (r Restart) EstimateListingCost() units.Money {
 	spec := r.Record.Job.Spec
-	cost := cmp.Or(units.Money(r.Record.FirstListingCost), r.Settled)
-	if cost > r.CoordinatorCost {
-		cost -= r.CoordinatorCost
-	}
+	cost := max(cmp.Or(units.Money(r.Record.FirstListingCost), r.Settled)-r.CoordinatorCost, 0)
 	for _, region := range spec.ListDestinationRegions() {
 		cost += r.Terms.network.HighestPrice(region).ComputeCost(units.Bytes(r.ListedObjectCount * inventoryBytesPerObject))
 	}
