@@ -1,10 +1,12 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"github.com/hopcopy/hopcopy/test/harness"
 	"github.com/stretchr/testify/require"
 )
 
@@ -86,4 +88,26 @@ func TestDeleteExcludedRemovesAWholeShare(t *testing.T) {
 	)
 	require.Equal(t, map[string]string{"S1/reads": "deleted"}, f.getStatuses(job, 0))
 	require.NoDirExists(t, filepath.Join(f.destinations[0], "S1"))
+}
+
+func TestWithdrawalFromABucketIsInTheSendersRecord(t *testing.T) {
+	f := newFixture(t)
+	source, b := f.startProxiedBucket("s3"), f.startProxiedBucket("az")
+	source.putObjects(map[string][]byte{"run1/S1/reads": []byte("first"), "run1/S2/reads": []byte("second")})
+	deliver := func(filter string, flags ...string) harness.Job {
+		path := f.writeList(fmt.Sprintf("source = %q\n[partners.seoul]\ndestination = %q\nfilter = [%s]\n",
+			source.formatLocation("run"), b.formatLocation("copy"), filter))
+		return f.copyLocations(0, append(flags, "--delivery", path)...)
+	}
+	first := deliver(`"+ **"`)
+	second := deliver(`"- S2/", "+ **"`, "--delete", "--delete-excluded")
+	require.Equal(
+		t,
+		[]string{"run1/S2/reads seoul " + first.ID + " copied", "run1/S2/reads seoul " + second.ID + " deleted"},
+		f.listHistory("S2/"),
+	)
+	_, _, err := b.direct.OpenObject(f.ctx, "copy/run1/S2/reads")
+	require.Error(t, err)
+	b.requireObjects("copy", map[string][]byte{"run1/S1/reads": []byte("first")})
+	source.requireObjects("run", map[string][]byte{"run1/S2/reads": []byte("second")})
 }

@@ -387,6 +387,8 @@ func (d destination) buildResult(entry *manifest.Entry, stored *receipt.Receipt)
 	isProved := stored.Key != ""
 	switch {
 	case !isProved:
+	case decided.IsExcluded && decided.Reason == decision.NotWritten:
+		isProved = false // The object need not be the one that a record describes.
 	case entry.Role == manifest.RoleAbsent:
 		decided = stored.ApplyRetirement(decided)
 	case awaitsReceipt(decided) || decided.Action == decision.Keep || decided.Action == decision.Check:
