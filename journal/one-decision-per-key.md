@@ -138,3 +138,21 @@ A sentinel that a job from the copy has restored is that job's own. A later swap
 in a recognized origin. The copy still has its content. The destination's facts equal those of a chain, which must withdraw it, so only an inference of the direction could separate the two.
 
 The driver ran no crash, no second destination, no symbolic link and no large object. `test/model` has crashes and several destinations.
+
+## Size
+
+The measure is the lines of the Go files, without tests, of `gateway/compare`, `job/manifest`, `job/decision` and `job/migration`. The goal was a quarter below 8,640.
+
+| Commit | Lines |
+|---|---|
+| b480bf6a | 8,640 |
+| "docs: give the figures of 252 gateways with the present pacer" | 8,639 |
+| With `--complete-only`, `--delete-excluded`, directories, restores, suppliers, the sender's record and copies without receipts | 9,908 |
+
+The goal is missed. A reading of the four packages found no exported function without a caller, and no duplicate above about ten lines. These would save more, and each costs something:
+
+| Candidate | Estimate | Cost |
+|---|---|---|
+| `store.Hasher` for the package's own | 130 | Its memory bound, and the share of a large object that the fleet's hashing needs |
+| One list per `ListRemoved` reply | 25 | A round trip for every 4,000 removed keys |
+| No evidence by time (`WriteRecognizer`) | 25 | The unreceipted writes of a job that an earlier release paused would never be deleted |

@@ -390,7 +390,7 @@ func (d destination) buildResult(entry *manifest.Entry, stored *receipt.Receipt)
 	case decided.IsExcluded && decided.Reason == decision.NotWritten:
 		isProved = false // The object need not be the one that a record describes.
 	case entry.Role == manifest.RoleAbsent:
-		decided = stored.ApplyRetirement(decided)
+		decided, isProved = stored.ApplyRetirement(decided), stored.Flags&receipt.FlagRewritten == 0
 	case awaitsReceipt(decided) || decided.Action == decision.Keep || decided.Action == decision.Check:
 		delivery := stored.GetDelivery(d.job.GetId())
 		// A receipt without a source ID has no flags, so only the manifest tells an adoption from a copy.

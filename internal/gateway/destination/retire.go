@@ -178,6 +178,7 @@ func (r retirer) recordDeletions(
 ) error {
 	candidates := map[string]*receipt.Receipt{}
 	for i := range receipts {
+		receipts[i].Flags &^= receipt.FlagRewritten
 		if planned := entries[i].Decisions[0]; planned.IsExcluded {
 			receipts[i].Flags |= receipt.FlagExcluded
 		} else if planned.IsRemovedCopy() {

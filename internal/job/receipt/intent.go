@@ -169,7 +169,7 @@ func (r *intentResolver) resolveFiles(ctx context.Context, files []fileContent) 
 		} else if isIntentPending(intent, inForce[i]) {
 			updated := *intent.Receipt
 			if inForce[i].State == StateRemovedAtSource {
-				updated.State = StateRemovedAtSource
+				updated.State, updated.Flags = StateRemovedAtSource, updated.Flags|FlagRewritten|inForce[i].Flags&FlagExcluded
 			}
 			candidates = append(candidates, pendingIntent{replacement{inForce[i], updated}, intent.fileName})
 		}

@@ -54,7 +54,7 @@ func (r *Receipt) ApplyRetirement(planned decision.Decision) decision.Decision {
 		r.State == StateDelivered,
 		r.Flags&(FlagDeleting|FlagDeletionRefused) == FlagDeleting:
 		return planned
-	case !r.IsWrittenByJob():
+	case !r.IsWrittenByJob(), r.Flags&FlagRewritten != 0:
 		kept.Reason = decision.ModifiedCopy
 	case r.State.IsTombstone(): // The recipient had taken the copy.
 		return planned

@@ -91,6 +91,8 @@ const (
 	FlagExcluded
 	// FlagReverified means that an adopted object had a receipt of the same source file, under a less precise version.
 	FlagReverified
+	// FlagRewritten means that the retirement found the content of an intent, whose receipt has since replaced its own.
+	FlagRewritten
 )
 
 // SourceID identifies the location of a source. It is empty in a receipt of format version 1.
@@ -268,7 +270,7 @@ func Decode(content []byte) ([]Receipt, error) {
 			receipt.SourceID = SourceID(reader.ReadDelta(string(previous.SourceID)))
 			receipt.UnixSeconds = previous.UnixSeconds + reader.ReadInt()
 			receipt.State = State(reader.ReadUint(uint64(StateConsumed)))
-			receipt.Flags = Flags(reader.ReadUint(uint64(FlagReverified<<1 - 1)))
+			receipt.Flags = Flags(reader.ReadUint(uint64(FlagRewritten<<1 - 1)))
 		}
 		if receipt.Flags&flagAttributes != 0 {
 			receipt.Flags &^= flagAttributes
