@@ -17,6 +17,8 @@ together, before any of the features. Only the first row is built so far. The ot
 | Topology | Each gateway gets its own peers, and changes as numbered deltas with a full copy after a gap | Wire |
 | Account | A VM passes only to a queued job that has reserved its remaining prepaid time. Otherwise it stops | Job record 3 |
 
+The [sender's record](senders-record.md) and the [task that reads a supplier](suppliers.md) were later built in other shapes.
+
 ## Options
 
 | Question | Rejected | Reason |
