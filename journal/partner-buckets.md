@@ -42,7 +42,7 @@ Azure's Copy Blob (2019), rehydration (2022) and versioning (2023) pages and its
 |---|---|---|
 | Copy Blob onto itself discards uncommitted blocks, and keeps the properties and metadata | Confirmed | Copy Blob |
 | The blob is replaceable afterwards | **Wrong, fixed** | Copy Blob changes the ETag, so the default publication failed the key as modified. The test had replaced unconditionally. The change is now recorded as a fence's is |
-| Deleting a restored Azure copy ends its bill | **Wrong, fixed** | Blob versioning: it becomes a previous version, billed as active data. At $0.021/GB, 1 PB would cost $21,000 in every month. The job now deletes the versions, and the fake keeps them. Soft delete is still outside the cap |
+| Deleting a restored Azure copy ends its bill | **Wrong, fixed** | Blob versioning: it becomes a previous version, billed as active data. At $0.021/GB, 1 PB would cost $21,000 in every month. The job now deletes the versions, and the fake keeps them. The fee now includes 7 days of soft delete |
 | Too many blocks give `BlockCountExceedsLimit` | **Incomplete, fixed** | The error table has that code, and Put Block has `RequestEntityTooLargeBlockCountExceedsLimit` |
 | Four `KMS.*` codes mean an unusable key | **Incomplete, fixed** | No list by Amazon was found. Other clients handle `KMS.AccessDeniedException`, which with status 400 failed each key after its bytes were sent. Each `KMS.*` code that is not transient now pauses |
 | Intelligent-Tiering archives nothing below 128 KB or before 90 days; HEAD shows the tier and is no access | Confirmed | User Guide |
@@ -57,6 +57,5 @@ Azure's Copy Blob (2019), rehydration (2022) and versioning (2023) pages and its
 Reading found no false `done` in the adoption of archived copies, and no grant that a fence drops. These remain:
 
 - Blocks are discarded before the publication's checks, and without a fence. That ends another tool's running upload of the key, and may change the ETag of a blob that the job then keeps.
-- The `Content-MD5` of a blob in blocks may come from `md5chksum` or a source blob's property, which nothing verifies. A wrong value is copied.
+- The `Content-MD5` of a blob in blocks may be another blob's property, which is preserved like any header. `md5chksum` no longer becomes one: a stale value would make a workflow engine reuse wrong results.
 - No access check finds that a versioned source lacks the permission to delete versions. A finished job then pauses, and a canceled one warns.
-- While its owner rehydrates a source blob, Copy Blob is refused, and each listing still meters the fee. That errs toward the cap.

@@ -68,18 +68,27 @@ type RestorePrice struct {
 	Duration   time.Duration
 	// PerGBMonth is for the storage of the restored copy.
 	PerGBMonth units.USDPerGB
+	// ExtraDays are billed after the lifetime of a copy.
+	ExtraDays int
 }
 
+// Amazon S3 rounds an expiry up to midnight. Azure bills a deleted blob during its soft delete, which a container's
+// credentials cannot read; the portal's default is 7 days.
+const s3ExtraDays, azureExtraDays = 1, 7
+
+var azureRestorePrice = RestorePrice{0.02, 500_000, 15 * time.Hour, 0.021, azureExtraDays}
+
 var restorePrices = [MaxArchive + 1]struct{ standard, bulk RestorePrice }{
-	ArchiveFlexible: {RestorePrice{0.01, 50_000, 5 * time.Hour, 0.023}, RestorePrice{0, 0, 12 * time.Hour, 0.023}},
+	ArchiveFlexible: {
+		RestorePrice{0.01, 50_000, 5 * time.Hour, 0.023, s3ExtraDays}, RestorePrice{0, 0, 12 * time.Hour, 0.023, s3ExtraDays},
+	},
 	ArchiveDeep: {
-		RestorePrice{0.02, 100_000, 12 * time.Hour, 0.023}, RestorePrice{0.0025, 25_000, 48 * time.Hour, 0.023},
+		RestorePrice{0.02, 100_000, 12 * time.Hour, 0.023, s3ExtraDays},
+		RestorePrice{0.0025, 25_000, 48 * time.Hour, 0.023, s3ExtraDays},
 	},
 	ArchiveTiered:     {RestorePrice{Duration: 5 * time.Hour}, RestorePrice{Duration: 12 * time.Hour}},
 	ArchiveTieredDeep: {RestorePrice{Duration: 12 * time.Hour}, RestorePrice{Duration: 48 * time.Hour}},
-	ArchiveAzure: {
-		RestorePrice{0.02, 500_000, 15 * time.Hour, 0.021}, RestorePrice{0.02, 500_000, 15 * time.Hour, 0.021},
-	},
+	ArchiveAzure:      {azureRestorePrice, azureRestorePrice},
 }
 
 // GetRestorePrice returns the zero value for ArchiveNone and ArchiveUnknown.
@@ -91,10 +100,10 @@ func (a Archive) GetRestorePrice(isBulk bool) RestorePrice {
 }
 
 // ComputeFee returns the cost of keeping copies of objectCount objects of size in total for days, and of their retrieval
-// if isRetrieved. It includes one more day, because Amazon S3 rounds an expiry up to midnight.
+// if isRetrieved.
 func (p RestorePrice) ComputeFee(objectCount int64, size units.Bytes, days int, isRetrieved bool) units.Money {
 	const daysPerMonth = 30
-	price := p.PerGBMonth * units.USDPerGB(days+1) / daysPerMonth
+	price := p.PerGBMonth * units.USDPerGB(days+p.ExtraDays) / daysPerMonth
 	if isRetrieved {
 		price += p.PerGB
 	}

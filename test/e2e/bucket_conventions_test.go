@@ -72,7 +72,7 @@ func TestAzureBlobInSeveralBlocksHasEveryKnownMD5(t *testing.T) {
 	listPath := filepath.Join(t.TempDir(), "MD5SUMS")
 	require.NoError(t, os.WriteFile(listPath, []byte(sums["listed"]+"  listed\n"), 0o600))
 	f.requireBucketsDone(f.runCopy(0, "--max-cost", "5", "--checksums", listPath))
-	sums["unknown"] = ""
+	sums["unknown"], sums["metadata"] = "", "" // Nothing has verified the md5chksum of an object in parts.
 	for key, expected := range sums {
 		require.Equal(t, expected, strings.TrimSpace(f.runRclone("lsf", "--format", "h", "az:data/copy/"+key)), key)
 	}

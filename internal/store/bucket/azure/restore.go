@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/blob"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/bloberror"
@@ -23,14 +24,22 @@ func (c *client) StartRestoredCopy(ctx context.Context, object store.Object, cop
 			SourceIfMatch: encodeConditions(object.Version).ModifiedAccessConditions.IfMatch,
 		},
 	}
-	return c.requester.RunRequest(ctx, bucket.DescribeWrite(object.Key), func(ctx context.Context) error {
+	err := c.requester.RunRequest(ctx, bucket.DescribeWrite(object.Key), func(ctx context.Context) error {
 		_, err := c.api.NewBlobClient(copyName).StartCopyFromURL(ctx, c.formatCopySource(ctx, object.Key), options)
-		if bloberror.HasCode(err, bloberror.BlobAlreadyExists, bloberror.TargetConditionNotMet,
-			bloberror.PendingCopyOperation, bloberror.BlobBeingRehydrated) {
+		if bloberror.HasCode(
+			err,
+			bloberror.BlobAlreadyExists,
+			bloberror.TargetConditionNotMet,
+			bloberror.PendingCopyOperation,
+		) {
 			return nil
 		}
 		return err
 	})
+	if bloberror.HasCode(err, bloberror.BlobBeingRehydrated) { // Its owner is changing its tier.
+		return fmt.Errorf("%q: %w", object.Key, store.ErrChanged)
+	}
+	return err
 }
 
 // InspectRestoredCopy implements bucket.CopyingRestorer. A lifecycle rule may have archived the copy.

@@ -72,13 +72,10 @@ func hasOpaqueTag(header http.Header) bool {
 		header.Get(encryptionHeader+"-Customer-Algorithm") != ""
 }
 
-// ReadMD5 implements bucket.MD5Reader. rclone records the MD5 of an object whose ETag is none in its metadata.
+// ReadMD5 implements bucket.MD5Reader. It ignores rclone's md5chksum, which a rewrite of the content may have kept.
 func (c *client) ReadMD5(ctx context.Context, object store.Object) (bucket.ProviderChecksum, error) {
 	header, err := c.readHeaders(ctx, object)
-	if sum := findMD5(header); sum != nil {
-		return bucket.ProviderChecksum{NewHash: md5.New, Sum: sum, IsPresumed: !c.isAmazon}, nil
-	}
-	return bucket.ProviderChecksum{NewHash: md5.New, Sum: bucket.DecodeChecksum(header.Get("X-Amz-Meta-Md5chksum"))}, err
+	return bucket.ProviderChecksum{NewHash: md5.New, Sum: findMD5(header), IsPresumed: !c.isAmazon}, err
 }
 
 // A singlePartCRC computes the composite CRC32C of an object of one part, which is the CRC32C of that part's CRC32C.
