@@ -47,10 +47,41 @@ the providers' tools are expected to return a cached token until about 5 minutes
   A new leader now tells the provisioner the region of each restored gateway.
 - An attached command would have undone `cleanup --force`, and a `job pause` of a lost job, which wrote nothing. Both now leave a record.
 
+## Results
+
+`go test ./test/cloud -run 'AfterAFault|Outlasts' -all-faults -boot 30s`: 3 MB to one bucket, a cap of $20, and boots of 33 s, so three boots are 99 s. One run per cell, on 24
+cores with a load of about 150. All 42 runs with a fault ended `done`, with equal copies, the invoice below the spend, and no VM left. The figures are the seconds by which `done` came later than without a fault, attached / detached.
+
+| Phase | Killed | Frozen | Cut off | Spend, $0.42 without a fault |
+|---|---|---|---|---|
+| Submit, before a standby exists | 94 / 58 | **111 / 113** | **118 / 118** | $2.94-2.98 |
+| First boots, before a standby exists | 41 / 38 | **107 / 106** | **116** / 73 | $2.92-2.97 |
+| Listing | 0 / 0 | 19 / 18 | 7 / 7 | $0.44-0.48 |
+| Copy | 0 / 0 | 5 / 5 | 0 / 0 | $0.44-0.47 |
+| Finish | 0 / 0 | 12 / 12 | 9 / 9 | $0.41-0.45 |
+| Release of the gateways | 0 / 0 | 11 / 10 | 11 / 8 | $0.41-0.46 |
+| Saving the state: time until no VM is left | 1 / 0 | 13 / 9 | 15 / 9 | $0.42-0.45 |
+
+The bold cells miss the goal of three boots and a listing by up to 19 s. In the first two rows the command takes over. By its timeouts, it needs up to 55 s to tell a hung coordinator from an unreachable one,
+and then boots a coordinator and the gateways in turn. Shorter timeouts would delete a healthy coordinator over a slow connection. Renting both VMs at once would remove that window, and was not built.
+
+The first run of this matrix had six cells above 200 s:
+
+| Cause | Change | Effect on `done` |
+|---|---|---|
+| A fault within one heartbeat of the standby's readiness left the gateways without its address. All were silent, so the successor waited four boots | The address is announced when the VM is created | 202-210 s to 12-33 s after the fault |
+| By the code, `cp` spent 45 s for each location on sending credentials to a silent coordinator | That call waits 2.5 s, and is repeated on the next coordinator | The worst run of that phase, from 209 to 164 s |
+
+With `coordinator_lifetime = 90s`, a job of 268 s had 8 handovers among 11 VMs, without a command, a second listing, a lost gateway or a forfeit. In the logs of another such run, a
+successor's term began 0.1 s after its promotion.
+
+The simulated main job commits 51 kB/s, and the first 40 minutes of a job with up to 436 VMs 370 kB/s, both before compression.
+
 ## Limits
 
 - Both VMs are in one zone, the first that has capacity. Its loss needs the attached command.
 - A successor has no standby for one boot.
 - A handover needs the work store. An outage that outlasts both VMs loses the job: at least 11 hours under a cap from $414, but only about 15 minutes at first under the smallest.
+- Each term measures idleness anew, so with lifetimes of 90 s a job that waited for its source never released its gateways. Default lifetimes leave a term at least 15 minutes.
 - The quote includes only the first two VMs.
 - The mirror sends at most 1 MB/s after a burst of 400 MB, which the VMs' price covers. Above that, commits wait.

@@ -1,7 +1,9 @@
 package cloud
 
 import (
+	"errors"
 	"net/http"
+	"os"
 	"os/exec"
 	"strings"
 	"sync"
@@ -10,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/job/identity"
@@ -40,12 +43,25 @@ func newTwoMachineFixture(t *testing.T) *twoMachineFixture {
 	return f
 }
 
+// suspendProcess returns once all threads have stopped. Until one of them handles the signal, the others keep running.
+func suspendProcess(process *os.Process) error {
+	if err := process.Signal(syscall.SIGSTOP); err != nil {
+		return err
+	}
+	for {
+		err := unix.Waitid(unix.P_PID, process.Pid, &unix.Siginfo{}, unix.WSTOPPED|unix.WNOWAIT, nil)
+		if !errors.Is(err, unix.EINTR) {
+			return err
+		}
+	}
+}
+
 // startSuspendedCommand returns once the command has been stopped at its listing of the metadata directory.
 func (f *twoMachineFixture) startSuspendedCommand(
 	cli harness.CLI, directory string, arguments ...string,
 ) *harness.Process {
 	processes, signalErrors := make(chan *harness.Process, 1), make(chan error, 1)
-	suspend := sync.OnceFunc(func() { signalErrors <- (<-processes).Process.Signal(syscall.SIGSTOP) })
+	suspend := sync.OnceFunc(func() { signalErrors <- suspendProcess((<-processes).Process) })
 	f.observeListing.Store(new(func(prefix string) {
 		if strings.HasPrefix(prefix, ".hopcopy/"+directory) {
 			suspend()

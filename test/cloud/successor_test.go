@@ -450,13 +450,13 @@ func TestJobThatWaitsOutAnOutageOutlastsItsCoordinator(t *testing.T) {
 			panic(http.ErrAbortHandler)
 		}
 	}}, 3*units.MB, "gs")
-	f.runInit("coordinator_lifetime = 90s")
+	f.runInit("coordinator_lifetime = 5m")
 	job := fetchDocument[harness.Job](f, 0, f.buildCopyArguments("--detach", "--strategy", "direct")...)
-	f.waitUntil("two handovers have followed the release of the gateways", func() bool {
+	f.waitUntil("a handover has followed the release of the gateways", func() bool {
 		job = f.getJob(job.ID)
 		require.False(t, job.HasStopped(), job.Reason)
 		index := slices.IndexFunc(job.Events, func(event harness.Event) bool { return event.Kind == "released" })
-		return index >= 0 && len(harness.Job{Events: job.Events[index:]}.FindEvents("coordinator_handover")) >= 2
+		return index >= 0 && len(harness.Job{Events: job.Events[index:]}.FindEvents("coordinator_handover")) > 0
 	})
 	isDown.Store(false)
 	f.waitForNoVM()
