@@ -22,7 +22,7 @@ A rebuild from the spend marks is safe but expensive. Gateways prepay final leas
 
 **Fence.** A commit returns once the standby has it. If their connection fails, each end tries to create the same file, `successions/STANDBY`, with
 `dismissed` or `promoted`. The winner continues. A coordinator that loses commits nothing more, and every grant, launch, deletion of an orphan and reply
-to a command follows a commit. So one that wakes only deletes itself, and an acknowledged pause is in the successor's state. Nothing is asked of the work
+to a command follows a commit. So one that wakes only deletes itself, or a VM that asks for that after a failed boot, and an acknowledged pause is in the successor's state. Nothing is asked of the work
 store while the pair is healthy. The final save follows no commit, so the coordinator announces it, and a successor that has heard that deletes its VM first.
 
 **One mechanism.** A planned handover only asks the standby to propose its promotion. The coordinator leads until that is recorded, so an outage of the work store
@@ -82,6 +82,6 @@ The simulated main job commits 51 kB/s, and the first 40 minutes of a job with u
 - Both VMs are in one zone, the first that has capacity. Its loss needs the attached command.
 - A successor has no standby for one boot.
 - A handover needs the work store. An outage that outlasts both VMs loses the job: at least 11 hours under a cap from $414, but only about 15 minutes at first under the smallest.
-- Each term measures idleness anew, so with lifetimes of 90 s a job that waited for its source never released its gateways. Default lifetimes leave a term at least 15 minutes.
+- Each term measures idleness anew, so a takeover can delay the release of a waiting job's gateways by a lease. With lifetimes below the lease, they were never released.
 - The quote includes only the first two VMs.
 - The mirror sends at most 1 MB/s after a burst of 400 MB, which the VMs' price covers. Above that, commits wait.

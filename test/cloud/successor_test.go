@@ -260,7 +260,8 @@ func TestCoordinatorThatWakesAfterATakeoverOnlyDeletesItself(t *testing.T) {
 	}
 	f := newFixture(t, config, 3*units.MB, "gs")
 	f.runInit("")
-	job := f.startJob()
+	// Without a relay, no gateway is still booting at the first read. Its join would fail, which deletes its VM.
+	job := fetchDocument[harness.Job](f, 0, f.buildCopyArguments("--detach", "--strategy", "direct")...)
 	f.waitUntil("the job reads the source", readGate.isReached.Load)
 	first := f.cloud.ListVMs()[0]
 	frozen.Store(&first)
@@ -450,7 +451,7 @@ func TestJobThatWaitsOutAnOutageOutlastsItsCoordinator(t *testing.T) {
 			panic(http.ErrAbortHandler)
 		}
 	}}, 3*units.MB, "gs")
-	f.runInit("coordinator_lifetime = 5m")
+	f.runInit("coordinator_lifetime = 3m\nlease = 30s") // The gateways are released after about a lease.
 	job := fetchDocument[harness.Job](f, 0, f.buildCopyArguments("--detach", "--strategy", "direct")...)
 	f.waitUntil("a handover has followed the release of the gateways", func() bool {
 		job = f.getJob(job.ID)
