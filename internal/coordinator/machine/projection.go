@@ -14,7 +14,7 @@ import (
 
 // lateOutageShare of a job's cost stays unplanned for an outage of its whole fleet near the end, when too few bytes are
 // left to pay for it on cheaper routes. See journal/waiting-out-outages.md.
-const lateOutageShare = 0.0004
+const lateOutageShare = 0.0002
 
 // describeJob returns the work and the money that the job has left, for a plan.
 func describeJob(j *job) replan.Job {
