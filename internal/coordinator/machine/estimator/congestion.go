@@ -38,6 +38,8 @@ type congestion struct {
 	// deliveredShare is the last window's part of the planned rates, and shares are those since the scale was checked.
 	deliveredShare float64
 	shares         []float64
+	// lastEvidence is the end of the last window that could confirm or change the scale.
+	lastEvidence time.Time
 	// isPlanStale is set for the window after a change of the scale.
 	isPlanStale bool
 	// A ramp lasts until the links deliver outageShare of maxPlannedRate, the highest sum of their plans, or until rampEnd.
@@ -74,6 +76,12 @@ func (c *congestion) applyWindow(o *Observation, w *timeWindow, endpointRegions 
 	isExplained := areLinksTheLimit(o, w, endpointRegions[1:], hasBusyCPU)
 	c.unexplainedCount = extendCount(c.unexplainedCount, isCommon && !isExplained)
 	if c.explainedCount = extendCount(c.explainedCount, isExplained); c.explainedCount >= 2*scaleWindowCount {
+		c.scale = 1
+	}
+	// A plan that is scaled too far loads no link, so nothing would raise the scale again.
+	if c.isLoaded || c.deliveredShare >= 1 || c.scale == 1 {
+		c.lastEvidence = o.Now
+	} else if o.Now.Sub(c.lastEvidence) > max(o.Timers.Persistence, maxRampDuration) {
 		c.scale = 1
 	}
 	if !c.isActive() {
