@@ -53,3 +53,17 @@ Any job whose destinations lack different data could meet this after the loss of
 
 Before, two of twelve resumed jobs stalled for about two minutes. Afterwards all of 24 took 20 to 64 s, on a
 machine with a load of up to 270 on 32 cores. A pack of entries with different demands takes that of its first entry.
+
+## The worst runs under request limits
+
+The worst runs with `--store-limits` write to Cloud Storage at over 55 Gbps, and end in an hour of small objects at 2 to 6 Gbps. Their bucket has about 20 key ranges after four hours, where the ideal has 128 after 140 minutes.
+The simulated store restarts a range's 20 busy minutes at every stall above 12 s, which the ideal ignores, and the narrower ranges often stay below 80% of their limit.
+
+| Change | Seed 9515 | 9517 | 9518 |
+|---|---|---|---|
+| None, at a step of 250 ms | 91.4% | 82.9% | 90.1% |
+| A cursor per task, each of which follows its own part of the key space ([patch](dispatch-order-cursors.patch)) | | 83.0% | |
+| The same with ten tasks per range, and the late reserve | 90.6% | 83.6% | 61.8% |
+
+Cursors kept more ranges busy, but a range that started late was left with most of the keys. They were dropped. Two defects that the timelines showed were fixed, and not measured apart: a new leader restarted the
+ramp from one task, and in the tail the plan released source VMs for the low byte rate, each of which took 24 paced tasks with it. **The worst of 50 is still 72%** (seed 9532).

@@ -30,4 +30,4 @@ Fleets of 30 to 140 VMs get 240-290 B/s of directives per VM.
 - No release to 24 partners has been run to its end. Seed 1 is quoted 74% of the ideal at 200 TB. Six destinations with subsets reached 51% to 70%, or paused.
   A plan serves all demands in proportion, so the weakest destination slows every subset, and a separation resends where it could postpone that destination's subsets.
 - Seed 15 had $180 of slack for the last ten minutes of a $469,000 job. One outage of two links cost about $120, and the job paused with 0.14% of its
-  cap unspent. The reserve for late faults is that of one gateway; it should grow with the fleet.
+  cap unspent. The reserve for late faults is that of one gateway; it should grow with the fleet. [A reserve](waiting-out-outages.md#the-reserve-for-a-late-outage) now does, and seed 15 has not been run since.

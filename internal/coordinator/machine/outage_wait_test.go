@@ -177,3 +177,25 @@ func TestCommandsApplyToAJobThatHasReleasedItsVMs(t *testing.T) {
 		})
 	}
 }
+
+func TestPauseWaitsForASlowDestinationButNotForItsRetries(t *testing.T) {
+	for name, isFailing := range map[string]bool{"slow": false, "failing": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, mainJobBytes, 10)
+			s.Conditions.InFlightTime = time.Hour // No chunk is acknowledged.
+			s.Network.SourceQueueBytes = int64(units.TB)
+			s.startJob(2 * time.Second)
+			counters := s.Provider.ListRunning("east")[0].Counters
+			require.NoError(t, s.Machine.PauseJob(s.id))
+			for range 10 {
+				counters.RequestCount++
+				s.RunFor(time.Second / 2)
+				if isFailing {
+					counters.FailedRequestCount++
+				}
+				s.RunFor(time.Second / 2)
+			}
+			require.Equal(t, isFailing, s.Jobs[s.id].State == paused)
+		})
+	}
+}
