@@ -43,6 +43,6 @@ An hour's outage in the tail or the final check drew at most $5.60 from that, in
 
 ## Separation under a cap that binds
 
-With `--large-faults`, seeds 32001-32024 had a median of 90.3% before the reserve. All 13 runs above 90% waited for the destination. Of the other 11, nine separated it: the cap paid for the catch-up,
+With `--large-faults`, seeds 32001-32024 had a median of 90.3% before the reserve. All 12 runs above 90% ended for both destinations together. In 10 of the other 12, a separated one ended later: the cap paid for the catch-up,
 but then only on slow routes. In seed 32008 the healthy destination finished 13,000 s before the ideal's end, and the other 23,000 s after it (60%).
 That is the documented choice of serving healthy partners first, so it stays. A rule that weighs one partner's gain against the other's loss was not built.

@@ -167,9 +167,13 @@ func TestCommandsApplyToAJobThatHasReleasedItsVMs(t *testing.T) {
 	} {
 		t.Run(expected.Name(), func(t *testing.T) {
 			s := newOutageScenario(t)
-			s.runOutage(&simulation.Outage{Target: simulation.SourceStore, Phase: simulation.InCopy, Duration: time.Hour},
-				func(*hopcopyv1.Job) {})
-			require.Greater(t, s.Jobs[s.id].Wait.GetNextProbeTime().AsTime().Sub(s.Now), 10*time.Second)
+			s.startJob(4 * slowBoot)
+			s.data.OutageMask = 1
+			s.RunUntil(func() bool {
+				nextProbeTime := s.Jobs[s.id].Wait.GetNextProbeTime().AsTime()
+				return len(s.Provider.Running) == 0 && nextProbeTime.Sub(s.Now) > 10*time.Second
+			})
+			s.data.OutageMask = 0
 			require.NoError(t, command(s.scenario))
 			s.RunFor(5 * time.Second)
 			require.Equal(t, expected == paused, len(s.Provider.Running) == 0)
