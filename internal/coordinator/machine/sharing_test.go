@@ -67,7 +67,7 @@ func TestSecondDeadlineIsRefusedAtOnceIfTheFirstNeedsTheVMs(t *testing.T) {
 func TestQueuedJobsCauseABoundedRateOfWrites(t *testing.T) {
 	const queuedCount, duration = 200, 20 * time.Second
 	s := newQuotaScenario(t, 1, 0)
-	s.startJob(5 * time.Second)
+	s.startJob(30 * time.Second) // By then its gateway holds all the segments of its autonomy.
 	countWrites := func() int64 {
 		startCount := s.WriteCount
 		s.RunFor(duration)
