@@ -146,7 +146,7 @@ func runYear(ctx context.Context, site *week.Site) error {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("a backlog of %d runs took %d jobs and %.0f s\n", *retainedCount, len(jobs)-timedRunCount,
+	fmt.Printf("%d retained runs took %d jobs and %.0f s\n", *retainedCount, len(jobs)-timedRunCount,
 		time.Since(startTime).Seconds())
 	return timeRuns("after a year")
 }

@@ -14,6 +14,9 @@ import (
 	"github.com/hopcopy/hopcopy/test/harness"
 )
 
+// maxBacklogRunCount fills three jobs. The connections of eight exhaust the file descriptors of the one bucket server.
+const maxBacklogRunCount = 1000
+
 var firstPollPattern = regexp.MustCompile(`(?s).*the first poll took (\S+),`)
 
 // Timing describes the delivery of one run by a watch that has just started.
@@ -39,19 +42,26 @@ func (s *Site) TimeRun(ctx context.Context, seed uint64, size units.Bytes) (timi
 	return timing, err
 }
 
-// AddRetainedRuns has a watch deliver count runs that were complete before its start. Each has only its sentinel.
-func (s *Site) AddRetainedRuns(ctx context.Context, count int) ([]harness.Job, error) {
+// AddRetainedRuns has watches deliver count runs that were complete before their starts. Each has only its sentinel.
+func (s *Site) AddRetainedRuns(ctx context.Context, count int) (jobs []harness.Job, err error) {
 	runs := make([]*run, count)
 	for index := range runs {
 		runs[index] = &run{
 			name:     fmt.Sprintf("%04x_retained%05d/", index*40503%(1<<16), index),
 			arrivals: map[int]map[string]fs.FileInfo{},
 		}
-		if err := s.finishRun(runs[index]); err != nil {
+	}
+	for backlog := range slices.Chunk(runs, maxBacklogRunCount) {
+		for _, r := range backlog {
+			if err := s.finishRun(r); err != nil {
+				return nil, err
+			}
+		}
+		if jobs, err = s.deliverRuns(ctx, backlog, 0); err != nil {
 			return nil, err
 		}
 	}
-	return s.deliverRuns(ctx, runs, 0)
+	return jobs, nil
 }
 
 // deliverRuns runs a watch until runs, which finish after delay, have arrived. It returns all jobs of the cluster.
