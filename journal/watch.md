@@ -13,11 +13,15 @@ thirteen stores for each poll. The watch must know what is delivered without a j
 | The cluster's job table | Old jobs are pruned, and a rented cluster has no coordinator between jobs |
 | The sender's record of keys | Its size is that of all objects, not of the directories |
 | An index that the coordinator writes when a job ends | A second write beside the job's end, which a crash can separate from it |
-| **One file per source, destination and filter, derived from job status by each reader** | |
+| **One file per source and destination, derived from job status by each reader** | |
 
 Each file names the submit time up to which it covers the jobs, so a lost or overwritten update is derived again. A directory counts only
 at a destination that is complete and has no deferred key, in a job that is no longer active. An idle poll reads none of this: with 1,500
 delivered runs it makes four requests to the source, and none to the cluster.
+
+The first version had a file for each filter, and only added to it. A tester narrowed a filter, ran `--delete-excluded` and restored the filter:
+the old file still listed the run, which never came back. Now a job under another filter, or one that may have deleted, removes its directories.
+A deletion is missed only if the cluster prunes its job before any watch has read it.
 
 ## Money
 

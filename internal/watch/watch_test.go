@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
@@ -192,4 +193,59 @@ func TestDeferredOrCanceledRunIsNotDelivered(t *testing.T) {
 		f.restartWatch()
 		f.requireSubmissions(24*time.Hour, "run/ to a b", "run/ to b", "run/ to b")
 	})
+}
+
+func TestRestoredFilterIsDeliveredAgain(t *testing.T) {
+	for _, prunesJobs := range []bool{false, true} {
+		runInBubble(t, func(f *fixture) {
+			f.finishRuns(1, "run")
+			f.restartWatch()
+			f.requireSubmissions(time.Hour, "run/ to a b")
+			for _, glob := range []string{"done", "**"} {
+				if prunesJobs {
+					f.update(func() { f.jobs = nil })
+				}
+				f.spec.Destinations[1].Rules[0].Glob = glob
+				f.restartWatch()
+				f.requireSubmissions(time.Hour, "run/ to b")
+			}
+		})
+	}
+}
+
+func TestDeletionByAnotherJobInvalidatesItsDirectoriesOnce(t *testing.T) {
+	for _, test := range []struct {
+		url          string
+		directories  []string
+		deletedCount int64
+		expected     []string
+	}{
+		{"/b", nil, 1, []string{"x/ y/ to b"}},
+		{"/b", []string{"y/lane/"}, 1, []string{"y/ to b"}},
+		{"/b/y", []string{"lane/"}, 1, []string{"x/ y/ to b"}},
+		{"/b", nil, 0, nil},
+		{"/b2", nil, 1, nil},
+	} {
+		runInBubble(t, func(f *fixture) {
+			// The deletion starts hours before the delivery, and stops after it.
+			deletion := &hopcopyv1.Job{
+				State: stateRunning, SubmitTime: timestamppb.Now(),
+				Spec: &hopcopyv1.JobSpec{
+					Destinations: []*hopcopyv1.Location{{Url: test.url}},
+					Selection:    &hopcopyv1.Selection{DeleteRemoved: true, Directories: test.directories},
+				},
+				Destinations: []*hopcopyv1.DestinationProgress{{Counts: &hopcopyv1.ObjectCounts{Deleted: test.deletedCount}}},
+			}
+			f.jobs = append(f.jobs, deletion)
+			time.Sleep(5 * time.Hour)
+			f.finishRuns(1, "x", "y")
+			f.restartWatch()
+			f.requireSubmissions(time.Hour, "x/ y/ to a b")
+			f.update(func() { deletion.State, deletion.ElapsedSeconds = stateDone, (6 * time.Hour).Seconds() })
+			f.restartWatch()
+			f.requireSubmissions(time.Hour, test.expected...)
+			f.restartWatch()
+			f.requireSubmissions(time.Hour)
+		})
+	}
 }

@@ -7,6 +7,9 @@ import (
 	"slices"
 	"time"
 
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/job/selection"
+
 	"github.com/hopcopy/hopcopy/internal/base/recordfile"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
@@ -14,21 +17,31 @@ import (
 // maxDirectoryCount is more than fit in a record file.
 const maxDirectoryCount = 1 << 23
 
-// A file has one record: coveredUntil in Unix seconds, the number of directories, and their ascending names.
+// A file has one record: filterID, coveredUntil in Unix seconds, the number of directories, and their ascending names.
 var fileFormat = recordfile.Format{Magic: "HCDV", Version: 1}
 
-// A file holds the directories that one target has received.
+// A file holds the directories that one target has received under its newest filter.
 type file struct {
 	targetID    string
+	filterID    string
 	directories map[string]bool
-	// coveredUntil means that each watch job that was submitted earlier has ended, and is in directories.
+	// coveredUntil means that each job at the target that was submitted earlier has ended, and is applied to directories.
 	coveredUntil time.Time
 }
 
-// readFile takes a corrupt file for an empty one. The retained jobs restore it, and a repeated job resends no copy.
-func readFile(ctx context.Context, work store.Metadata, targetID string) (*file, error) {
-	f := &file{targetID: targetID, directories: map[string]bool{}, coveredUntil: time.Unix(0, 0)}
-	content, err := work.ReadMetadata(ctx, Directory+"/"+targetID)
+// readFile takes a corrupt file, or one of another filter, for an empty one. The retained jobs restore it, and a
+// repeated job resends no copy.
+func readFile(ctx context.Context, work store.Metadata, spec *hopcopyv1.JobSpec, index int) (*file, error) {
+	f := &file{
+		targetID: computeTargetID(
+			spec,
+			index,
+		),
+		filterID:     selection.ComputeID(spec.GetSelection(), spec.GetDestinations()[index]),
+		directories:  map[string]bool{},
+		coveredUntil: time.Unix(0, 0),
+	}
+	content, err := work.ReadMetadata(ctx, Directory+"/"+f.targetID)
 	var reader *recordfile.Reader
 	if err == nil {
 		reader, _, err = fileFormat.Decode(content)
@@ -37,6 +50,9 @@ func readFile(ctx context.Context, work store.Metadata, targetID string) (*file,
 		return f, nil
 	} else if err != nil {
 		return nil, err
+	}
+	if reader.ReadText() != f.filterID {
+		return f, nil
 	}
 	f.coveredUntil = time.Unix(reader.ReadInt(), 0)
 	directory := ""
@@ -47,22 +63,14 @@ func readFile(ctx context.Context, work store.Metadata, targetID string) (*file,
 	return f, reader.Finish()
 }
 
-// addDirectories writes the file if it has changed.
-func (f *file) addDirectories(ctx context.Context, work store.Metadata, proven []string, coveredUntil time.Time) error {
-	storedCount := len(f.directories)
-	for _, directory := range proven {
-		f.directories[directory] = true
-	}
-	if len(f.directories) == storedCount && !coveredUntil.After(f.coveredUntil) {
-		return nil
-	}
-	f.coveredUntil = coveredUntil
+func (f *file) encodeContent() []byte {
 	writer, previous := recordfile.NewWriter(0), ""
-	writer.WriteInt(coveredUntil.Unix())
+	writer.WriteText(f.filterID)
+	writer.WriteInt(f.coveredUntil.Unix())
 	writer.WriteUint(uint64(len(f.directories)))
 	for _, directory := range slices.Sorted(maps.Keys(f.directories)) {
 		writer.WriteDelta(previous, directory)
 		previous = directory
 	}
-	return work.WriteMetadata(ctx, Directory+"/"+f.targetID, fileFormat.Encode(writer, 1))
+	return fileFormat.Encode(writer, 1)
 }

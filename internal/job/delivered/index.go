@@ -3,6 +3,7 @@
 package delivered
 
 import (
+	"bytes"
 	"context"
 	"encoding/hex"
 	"fmt"
@@ -13,24 +14,19 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
-	"github.com/hopcopy/hopcopy/internal/base/bitmask"
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
-	"github.com/hopcopy/hopcopy/internal/job/selection"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
-// Directory holds one file for each result of ComputeTargetID.
+// Directory holds one file for each result of computeTargetID.
 const Directory = "delivered"
 
-// clockMargin exceeds the difference between the clocks of two leaders, which order the jobs.
-const clockMargin = time.Hour
-
-// ComputeTargetID identifies the source of spec, its destination at index, and the rules that apply there.
-func ComputeTargetID(spec *hopcopyv1.JobSpec, index int) string {
-	destination := spec.GetDestinations()[index]
-	digest := checksum.HashObject(fmt.Appendf(nil, "%s %s %s",
-		formatLocation(spec.GetSource()), formatLocation(destination), selection.ComputeID(spec.GetSelection(), destination)))
+// computeTargetID identifies the source of spec and its destination at index.
+func computeTargetID(spec *hopcopyv1.JobSpec, index int) string {
+	digest := checksum.HashObject(
+		[]byte(formatLocation(spec.GetSource()) + " " + formatLocation(spec.GetDestinations()[index])),
+	)
 	return hex.EncodeToString(digest[:16])
 }
 
@@ -77,13 +73,13 @@ func NewJobLister(listJobs func(context.Context, *connect.Request[hopcopyv1.List
 	}
 }
 
-// ReadState adds what the jobs prove to the files of the destinations of spec, and returns the result without the
+// ReadState applies the jobs to the files of the destinations of spec, and returns the result without the
 // budget. Concurrent calls may overwrite each other's files, each of which is consistent in itself.
 func ReadState(ctx context.Context, work store.Metadata, spec *hopcopyv1.JobSpec, listJobs JobLister,
 ) (*hopcopyv1.WatchState, error) {
 	files := make([]*file, len(spec.GetDestinations()))
 	err := pipeline.VisitIndexes(ctx, len(files), len(files), func(ctx context.Context, index int) (err error) {
-		files[index], err = readFile(ctx, work, ComputeTargetID(spec, index))
+		files[index], err = readFile(ctx, work, spec, index)
 		return err
 	})
 	if err != nil {
@@ -95,24 +91,19 @@ func ReadState(ctx context.Context, work store.Metadata, spec *hopcopyv1.JobSpec
 		return nil, err
 	}
 	state := &hopcopyv1.WatchState{DeliveredMasks: map[string]uint32{}}
-	coveredUntil, provenByTarget := oldest.coveredUntil, map[string][]string{}
 	for _, job := range jobs {
-		if !IsWatchJob(job, spec) {
-			continue
-		}
-		if len(state.UnfinishedJobs) == 0 {
-			coveredUntil = job.GetSubmitTime().AsTime().Add(-clockMargin).Truncate(clockMargin)
-		}
-		if job.GetState().IsUnfinished() {
+		if job.GetState().IsUnfinished() && IsWatchJob(job, spec) {
 			state.UnfinishedJobs = append(state.UnfinishedJobs, job)
-		}
-		for index := range bitmask.IterateIndexes(ComputeDeliveredMask(job)) {
-			id := ComputeTargetID(job.GetSpec(), index)
-			provenByTarget[id] = append(provenByTarget[id], job.GetSpec().GetSelection().GetDirectories()...)
 		}
 	}
 	err = pipeline.VisitIndexes(ctx, len(files), len(files), func(ctx context.Context, index int) error {
-		return files[index].addDirectories(ctx, work, provenByTarget[files[index].targetID], coveredUntil)
+		f := files[index]
+		previous := f.encodeContent()
+		f.replayJobs(jobs, spec, spec.GetDestinations()[index])
+		if content := f.encodeContent(); !bytes.Equal(content, previous) {
+			return work.WriteMetadata(ctx, Directory+"/"+f.targetID, content)
+		}
+		return nil
 	})
 	if err != nil {
 		return nil, fmt.Errorf("write the work store's index of delivered directories: %w", err)
