@@ -146,11 +146,17 @@ func (f releasedFixture) checkKnownFields(name string, encoded []byte) {
 }
 
 // startBucketServer serves the fixture's buckets at releasedBucketAddress.
-func (f releasedFixture) startBucketServer() {
+func (f releasedFixture) startBucketServer(observers ...func(*http.Request)) {
 	server := *bucketserver.StartInDirectory(f.t, "s3", "source", filepath.Join(f.root, "s3"))
 	listener, err := net.Listen("tcp", releasedBucketAddress)
 	require.NoError(f.t, err)
-	proxy := http.Server{Handler: httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: server.Address})}
+	forwarder := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: server.Address})
+	proxy := http.Server{Handler: http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		for _, observe := range observers {
+			observe(request)
+		}
+		forwarder.ServeHTTP(response, request)
+	})}
 	go func() { _ = proxy.Serve(listener) }()
 	f.t.Cleanup(func() { require.NoError(f.t, proxy.Close()) })
 	server.Address = releasedBucketAddress

@@ -1,9 +1,11 @@
 package e2e
 
 import (
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -173,21 +175,42 @@ func TestReleasedJobResendsOnlyItsLostRanges(t *testing.T) {
 
 func TestReleasedBucketJobResumesFromItsStagedParts(t *testing.T) {
 	runForEachRelease(t, func(_ *testing.T, f releasedFixture) {
-		f.startBucketServer()
+		requireNoPartUploaded := f.startObservedBucketServer("/data/copy/multipart")
 		f.restoreCluster()
 		paused := readReleasedOutput[harness.Job](f, "bucket-status")
 		f.requireReleasedOutput("bucket-status", "job", "status", paused.ID)
 		f.requireStagedBytesKept(paused, "s3/data/copy", "from-bucket")
+		requireNoPartUploaded()
 	})
 }
 
 func TestReleasedSpendMarkRestoresThePartSize(t *testing.T) {
 	runForEachRelease(t, func(_ *testing.T, f releasedFixture) {
-		f.startBucketServer()
+		requireNoPartUploaded := f.startObservedBucketServer("/data/copy/multipart")
 		f.restoreClusterWithoutJobs()
 		paused := readReleasedOutput[harness.Job](f, "bucket-status")
 		f.requireStagedBytesKept(paused, "s3/data/copy", "from-bucket")
+		requireNoPartUploaded()
 	})
+}
+
+// startObservedBucketServer returns a check that the upload to objectPath was completed without another part.
+// The bill cannot show that for a destination in the source's region, to which no link leads.
+func (f releasedFixture) startObservedBucketServer(objectPath string) (requireNoPartUploaded func()) {
+	var partCount, completionCount atomic.Int64
+	f.startBucketServer(func(request *http.Request) {
+		switch {
+		case request.URL.Path != objectPath:
+		case request.Method == http.MethodPut:
+			partCount.Add(1)
+		case request.Method == http.MethodPost && request.URL.Query().Has("uploadId"):
+			completionCount.Add(1)
+		}
+	})
+	return func() {
+		require.Positive(f.t, completionCount.Load())
+		require.Zero(f.t, partCount.Load())
+	}
 }
 
 // requireStagedBytesKept resumes a job that copies one S3 object, and requires that the source sends only the bytes
