@@ -315,3 +315,50 @@ func TestStalledJobWithoutAnEndpointReturnsToTheQueue(t *testing.T) {
 	})
 	require.Equal(t, Verdict{Status: StatusBlocked, ShortRegion: "b"}, allocations[0].Verdict)
 }
+
+func TestLimitDependsOnThePrioritiesOfBothJobs(t *testing.T) {
+	ordinary, high := Traits{}, Traits{Priority: PriorityHigh}
+	floor := Traits{Priority: PriorityFloor, HasFloor: true, KeepsTargets: true}
+	for _, test := range []struct {
+		traits, otherTraits Traits
+		expectedCount       int
+	}{{ordinary, ordinary, 4}, {ordinary, floor, 2}, {ordinary, high, 2}, {high, ordinary, 7}, {high, floor, 2}} {
+		for _, held := range []map[string]int{nil, buildFleet("a")} {
+			granted := AllocateVMs(buildQuotas(8, 8, 0, 0), []*Demand{
+				{Traits: test.otherTraits, Endpoints: []string{"a"}, Targets: map[string]int{"a": 6}, Held: buildFleet("a")},
+				{Traits: test.traits, Endpoints: []string{"a"}, Targets: buildFleet("a"), Held: held},
+			})[1]
+			require.Equal(t, test.expectedCount, granted.CountLimit("a"), "%+v, holding %v", test, held)
+			require.Equal(t, 8, granted.CountLimit("b"))
+		}
+	}
+}
+
+func TestNoJobPlansARelayOnTheLastVMOfAnotherJobsEndpoint(t *testing.T) {
+	for quota, expectedCount := range map[int]int{1: 0, 2: 1} {
+		for _, priority := range []Priority{PriorityOrdinary, PriorityHigh} {
+			allocations := AllocateVMs(buildQuotas(1, quota, 0, 0), []*Demand{
+				{Traits: Traits{Priority: priority}, Endpoints: []string{"a"}, Targets: buildFleet("a"), Held: buildFleet("a")},
+				{Endpoints: []string{"b"}, Targets: buildFleet("b"), Held: buildFleet("b")},
+			})
+			require.Equal(t, expectedCount, allocations[0].CountLimit("b"), "quota %d, priority %d", quota, priority)
+		}
+	}
+}
+
+func TestProviderQuotaCoversAllOfItsRegionsAndNoOther(t *testing.T) {
+	quotas := buildQuotas(2, 2, 2, 2)
+	quotas["c"] = Quota{MaxVMs: 2, Provider: "other", ProviderMaxVMs: 2}
+	allocations := AllocateVMs(quotas, []*Demand{
+		{Endpoints: []string{"a"}, Targets: buildFleet("a"), Held: buildFleet("a")},
+		{Endpoints: []string{"a", "b"}, Targets: buildFleet("a", "b")},
+		{Endpoints: []string{"c"}, Targets: buildFleet("c")},
+	})
+	require.Equal(t, StatusQueued, allocations[1].Status)
+	require.Equal(t, StatusGranted, allocations[2].Status)
+	for region, expectedCount := range map[string]int{"a": 1, "b": 1, "c": 2} {
+		count, hasQuota := allocations[2].CountAccountLimit(region)
+		require.True(t, hasQuota)
+		require.Equal(t, expectedCount, count, region)
+	}
+}
