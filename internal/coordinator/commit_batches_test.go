@@ -44,7 +44,11 @@ func TestFinishedJobsThatExceedOneCommitAreRebuiltWithoutNewMarks(t *testing.T) 
 	require.NoError(t, l.commitEvents(l.handleTick))
 	require.Len(t, l.status.listJobs().Snapshots, jobCount)
 
-	rebuilt := machine.New(f.config.Machine, [32]byte{}, time.Now())
-	rebuilt.FinishRestore(marks)
-	require.Empty(t, rebuilt.Flush().Marks)
+	for _, batchSize := range []int{jobCount, 0} { // Zero selects the default.
+		config := f.config.Machine
+		config.FinishedBatchSize = batchSize
+		rebuilt := machine.New(config, [32]byte{}, time.Now())
+		rebuilt.FinishRestore(marks)
+		require.Empty(t, rebuilt.Flush().Marks, "FinishedBatchSize is %d", batchSize)
+	}
 }

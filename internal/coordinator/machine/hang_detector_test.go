@@ -37,7 +37,10 @@ func TestHungJobPausesAndResumes(t *testing.T) {
 
 func TestHungJobContinuesOnNewGateways(t *testing.T) {
 	s := startHungListing(t, nil)
+	s.RunUntil(func() bool { return s.CountEvents("waiting") > 0 })
+	assert.InDelta(t, 15*60, s.Jobs[s.id].ElapsedSeconds, 5)
 	s.RunUntil(func() bool { return s.CountEvents("released") > 0 })
+	assert.Less(t, s.Jobs[s.id].ElapsedSeconds, 16*60.0)
 	assert.Equal(t, "stall", s.Jobs[s.id].Wait.GetCause().Name())
 	s.data.SegmentsPerStep = 50
 	s.requireEnd(done)

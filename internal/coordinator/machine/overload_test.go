@@ -153,6 +153,7 @@ func TestSlowLinkIsFoundAmongSaturatedVMs(t *testing.T) {
 	s.requireRateAfter(recoveryTime, saturatedRate)
 	// A link that the plan has left is tested again, and then reported again.
 	s.Check(s.CountEvents("link_slow") == 1+s.CountEvents("link_retried"), "another link was reported as slow")
+	s.Check(s.CountEvents("link_retried") <= 1, "the link was tested %d times", s.CountEvents("link_retried"))
 	for _, event := range s.Events {
 		s.Check(event.Kind != "link_slow" || strings.Contains(event.Message, "relay1 -> east"), "%s", event.Message)
 	}

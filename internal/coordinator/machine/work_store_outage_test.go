@@ -77,7 +77,12 @@ func TestSpendDoesNotDecreaseIfAnUnmarkedForfeitIsRolledBack(t *testing.T) {
 }
 
 func TestPauseWithAnUnmarkedForfeitEndsWithTheLeaseOrTheMark(t *testing.T) {
-	for name, outage := range map[string]time.Duration{"mark": 2 * wire.MaxAutonomy, "lease": time.Hour} {
+	for name, test := range map[string]struct{ outage, expectedDuration time.Duration }{
+		// The gateways are lost after 6 s, and may then write for wire.MaxAutonomy and a margin of 10 s.
+		"autonomy": {time.Minute, wire.MaxAutonomy + 16*time.Second},
+		"mark":     {2 * time.Minute, 2 * time.Minute},
+		"lease":    {time.Hour, 3 * time.Minute},
+	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, 100*units.GB, 4)
 			s.LeaseDuration = 3 * time.Minute
@@ -87,12 +92,14 @@ func TestPauseWithAnUnmarkedForfeitEndsWithTheLeaseOrTheMark(t *testing.T) {
 				g.IsUnstoppable = true
 			}
 			s.IsWorkStoreReadOnly = true
-			s.Schedule(outage, func() { s.IsWorkStoreReadOnly = false })
+			s.Schedule(test.outage, func() { s.IsWorkStoreReadOnly = false })
 			s.PartitionedUntil = s.Now.Add(time.Hour)
 			require.NoError(t, s.Machine.PauseJob(s.id))
-			s.Timeout = min(outage, s.LeaseDuration) + 10*time.Second
+			start := s.Now
+			s.Timeout = test.expectedDuration + 10*time.Second
 			s.RunUntil(func() bool { return s.CountEvents("paused") > 0 })
-			s.Timeout = outage
+			require.InDelta(t, test.expectedDuration.Seconds(), s.Now.Sub(start).Seconds(), 5)
+			s.Timeout = test.outage
 			s.requireEnd(paused)
 		})
 	}
