@@ -1,1 +1,65 @@
 # One allocator
+
+## Problem
+
+Each job read all other jobs and predicted what they would give up. That bred 31 bugs, of which 440 was two predictions that
+disagreed. It also made each tick quadratic: with 1,000 queued jobs a flush took 0.9 s, leases expired behind it, and the rate fell by 85%.
+
+## Design
+
+`allocation.AllocateVMs(quotas, demands)` is pure. A region's quota and an account's quota are both *pools*. Ordered steps hand out
+*guarantees*; [the manual](../docs/jobs.md#concurrent-jobs) has the order. The rest is surplus, ranked by priority, count and age, so a job's
+limit is one binary search. A last step divides the VMs that nobody holds, because a VM that is allocated may still be stopping.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| When it runs | At the first read after a demand or a quota has changed | Exactly once per flush. A new job's targets exist only after its reconciliation, so it would rent a flush later and pay for one more spend mark |
+| A queued job's ticks | None. It wakes when its verdict changes, and all together refresh their elapsed time ten times a second at most | A refresh every 5 s, as before: 200 commits a second for 1,000 jobs |
+| Starvation of a job of two regions | It reserves its minimum fleet if it would run had nobody overtaken it | Reserving always, which idles VMs behind a week-long job. Reserving after a timeout, which does the same later |
+| Small jobs behind long ones | A long ordinary job gives way after two minutes and five boots, and goes to the end of the queue | Shortest first: a job's size is unknown until it has VMs. Giving way right after the listing, which I built first: it restarted a job 13 s after its submit, for a wait that might have ended by itself |
+| A cancel behind a floor or a tight cap | It queues, at no cost and without a timeout | Ending after a minute, which left staged data and the owner record. The price is that the cancel holds its destination and its budget meanwhile |
+| An account's quota | Shared like a region's | First come, first served. A deadline was refused beside an ordinary job's surplus |
+
+## What went wrong
+
+- **Two jobs preempted each other forever.** I first ranked all relays below the queued urgent jobs. A stalled job that had given way came back before
+  the other got its relay. The enumeration of all 15,625 sets of three jobs found it twice, the second time after a fix for only the jobs that cannot restart.
+  The rule now is that a job loses a relay only to one that could preempt it outright.
+- **A demand was read between a new plan and its goal.** The relay that a job waited for vanished from its demand for one flush, a queued job took it, and the
+  two alternated until one paused. The awaited relays are now stored with the goal.
+- **The planner kept its fleet when an account's limit fell.** It compared only the regions' limits, because the account's had never fallen before.
+- **Bug 408 was not the allocator's.** A start that orphans had blocked limited the region for 30 s. That limit now ends when the last VM of the term's first listing is gone.
+
+## Results
+
+Jobs of 2 MB to two destinations came from eight clients, with eight VMs per region and no boots. All processes shared eight cores of a busy AMD EPYC.
+Each row is one run of each size. The cores were contended, so the old build ran only once, and its figures for 1,000 jobs are from an earlier day.
+
+| Build | Jobs per hour of 200 | Of 1,000 | Ratio | Submit p99 of 1,000, s | Gateways lost |
+|---|---|---|---|---|---|
+| Before | 13,400 | 2,100-2,400 | 15% | 6-11 | 142-235 |
+| The allocator, limited by a `cp` that took 1 s to parse 149 regions four times | 13,400 | 14,100, without a queue | | | 0 |
+| One parse, and the [handover of VMs](warm-vms.md) | 19,900 | 19,500 | 98% | 1.25 | 0 |
+| `cp` parses no links | 25,000 | 16,200 | 65% | 0.89 | 7 |
+| The same, with the state on tmpfs | 29,000 | 21,600 | 74% | 0.80 | 0 |
+
+The 98% flatters, because the submits slowed both sizes. The run with losses halved its rate for 45 s while a full test suite used the same disk, which I suspect but did not show.
+On tmpfs, 1,000 jobs finish at 6.5 a second whether 776 or 102 are queued, against 8.1 for 200. So the remaining loss follows the number of all jobs, and not the queue.
+Two things grow with that number, and I have separated neither: the benchmark lists every job each 2 s, and each assignment names up to 1,024 ended jobs and all unfinished ones.
+
+## Limits
+
+- A job that needs a relay waits for it while it pays for its endpoints. With caps of 1.2-1.4 times the cheapest cost, one of 3,000 random jobs of a few GB paused for that.
+- Two stalled jobs that cannot restart still wait for each other, until one pauses.
+- A new leader forgets who has used a time slice, and orders the queue by submit time again.
+
+## Replaced tests
+
+| Was | Is | Why |
+|---|---|---|
+| `TestKnownBug061…`, and the floor case of `TestCancelDoesNotWaitForAnotherJob` | `TestCancelQueuesBehindAJobThatIsNotPreemptedAndThenReleasesItsDestinations` | The cleanup queues |
+| `TestKnownBug408…` | `TestDeadlineIsMetAlthoughOrphanedVMsFillTheQuotaAfterAStateLoss` | Inverted |
+| `TestKnownBug440…` | `TestEarlierJobGivesWayIfTheNewestHolderCannotRestart` | Inverted |
+| `TestDeadlineIsRefusedIfTheAccountQuotaLeavesTooFewVMs` | `TestDeadlineGetsTheAccountQuotaOfAnOrdinaryJobButNotOfAHighPriorityJob` | The deadline is now met. The refusal is tested beside a high-priority job |
+| `TestStatusOfAJobWithoutGatewaysIsRefreshed` read the reason at 10 s | At 8 s | The reason changes at 9 s, and the old status was a second stale |
+| The tests of package `sharing` | Those of `allocation` | The package is gone |
