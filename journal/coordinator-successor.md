@@ -75,6 +75,8 @@ The first run of this matrix had six cells above 200 s:
 With `coordinator_lifetime = 90s`, a job of 268 s had 8 handovers among 11 VMs, without a command, a second listing, a lost gateway or a forfeit. In the logs of another such run, a
 successor's term began 0.1 s after its promotion.
 
+A job that had released its gateways during an outage of its source went through a handover, and ended `done` without a command.
+
 The simulated main job commits 51 kB/s, and the first 40 minutes of a job with up to 436 VMs 370 kB/s, both before compression.
 
 ## Limits
