@@ -8,7 +8,7 @@ disagreed. It also made each tick quadratic: with 1,000 queued jobs a flush took
 ## Design
 
 `allocation.AllocateVMs(quotas, demands)` is pure. A region's quota and an account's quota are both *pools*. Ordered steps hand out
-*guarantees*; [the manual](../docs/jobs.md#concurrent-jobs) has the order. The rest is surplus, ranked by priority, count and age, so a job's
+*guarantees*; [the manual](../docs/concurrent-jobs.md) has the order. The rest is surplus, ranked by priority, count and age, so a job's
 limit is one binary search. A last step divides the VMs that nobody holds, because a VM that is allocated may still be stopping.
 
 | Question | Chosen | Rejected, and why |

@@ -1,7 +1,7 @@
 // Package history keeps the sender's record: what each job has delivered to, and deleted from, each destination.
 //
 // Source gateways write it to the work store from their own memory, so no content comes from a destination's files.
-// A file is immutable and self-contained, and outlives its job. docs/formats.md specifies the files.
+// A file is immutable and self-contained, and outlives its job. internal/job/README.md specifies the files.
 package history
 
 import (

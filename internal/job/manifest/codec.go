@@ -13,7 +13,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
-// segmentFormat is specified in docs/formats.md. Package migration reads the earlier versions.
+// segmentFormat is specified in internal/job/README.md. Package migration reads the earlier versions.
 var segmentFormat = recordfile.Format{Magic: "HCSG", Version: 10}
 
 const (

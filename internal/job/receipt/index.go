@@ -25,7 +25,7 @@ const (
 	maxRetiredRangeCount = 400
 )
 
-// indexFormat is specified in docs/formats.md.
+// indexFormat is specified in internal/job/README.md.
 var indexFormat = recordfile.Format{Magic: "HCRI", Version: 1}
 
 // indexedRun identifies a run of which no file has been added or lost since it was indexed.

@@ -22,7 +22,7 @@ const (
 	summaryReadConcurrency = 64
 )
 
-// summaryFormat is specified in docs/formats.md.
+// summaryFormat is specified in internal/job/README.md.
 var summaryFormat = recordfile.Format{Magic: "HCSS", Version: 1}
 
 func formatSummaryDirectory(jobID string, pass uint32) string {

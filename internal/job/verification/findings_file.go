@@ -15,7 +15,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
-// findingsFormat is specified in docs/formats.md.
+// findingsFormat is specified in internal/job/README.md.
 var findingsFormat = recordfile.Format{Magic: "HCVF", Version: 1}
 
 func formatFindingsDirectory(jobID string) string {

@@ -1,5 +1,5 @@
 // Package keylist parses the user's file lists and checksum lists, sorts them in bounded memory,
-// and stores them in pieces in the work store. docs/formats.md specifies the pieces.
+// and stores them in pieces in the work store. internal/job/README.md specifies the pieces.
 package keylist
 
 import (
