@@ -15,6 +15,9 @@ On one machine all gateways share 32 cores and one loopback, so a run there cann
 A fourth followed from the second: with 63 gateways per region the rate stayed at 73% while the processors were half idle. Is that the pacer's reaction
 to delays between separate machines? Loopback has none. Sixteen single-core gateways per region are the fewest that are not a full mesh.
 
+A fifth: do the sender's record, ownership by range and the longer grants slow the main job, and does it keep its rate while all coordinators are frozen for 45 s?
+Both depend on round trips to a work store and to coordinators that share no cores with 56 gateways. The cluster is that of the first question.
+
 ## Method
 
 The main job has 100 TB and takes 2.8 h at 80 Gbps. These machines tunnel their traffic, and `iperf3` carries only 20-25 Gbps between 56 of them. The full job would
