@@ -152,3 +152,17 @@ func TestSendersRecordIdentifiesCopiesWhoseReceiptsAreLost(t *testing.T) {
 	require.Equal(t, map[string]string{"edited": "failed", "resized": "copied", "same-size": "copied"},
 		f.getStatuses(f.runCopy(1, "--max-cost", "1"), 0))
 }
+
+func TestReportOfOneDestinationExplainsAFailureAtAnother(t *testing.T) {
+	f := newFixture(t)
+	f.startCluster()
+	f.writeSourceFile("reads", []byte("content"))
+	require.NoError(t, os.MkdirAll(f.destinations[1], 0o755))
+	require.NoError(t, os.WriteFile(filepath.Join(f.destinations[1], "reads"), []byte("the partner's own"), 0o644))
+	job := f.runCopy(1, "--max-cost", "1")
+	for index, expectedReason := range []string{"^no object failed at this destination", "^$"} {
+		shown := fetchDocument[harness.Job](f, 0, "job", "report", job.ID, "--destination", destinationRegions[index])
+		require.Equal(t, "failed", shown.State)
+		require.Regexp(t, expectedReason, shown.Reason)
+	}
+}

@@ -49,6 +49,9 @@ func HideOtherDestinations(job *hopcopyv1.Job, reportedIndexes []int) *hopcopyv1
 		}
 		shown.Destinations = append(shown.Destinations, progress)
 	}
+	if shown.State == hopcopyv1.JobState_JOB_STATE_FAILED && shown.ObjectsFailed == 0 {
+		shown.Reason = "no object failed at this destination; the job's full report has the cause"
+	}
 	return shown
 }
 
