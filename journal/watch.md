@@ -32,6 +32,7 @@ would pause a job at its first lost VM. With `reserves_quote`, a job reserves it
 
 Runs that are ready at one poll share a job only while that saves each 5% of its cost, so no small run waits for a large one.
 A failed job is divided by the destinations and directories that its status names, and otherwise in halves.
+At first only the directories were halved, so one missing bucket stopped every partner. A job that fails without a failed key now halves its partners.
 Backlogs and retries have eight job slots of their own. A job that waits out an outage occupies none, or one partner's outage would stop the others.
 
 ## Latency

@@ -77,8 +77,11 @@ func (b *batch) computeRequiredBudget() units.Money {
 func (w *watcher) formBatches(ctx context.Context, complete map[string]uint32) (batches []*batch) {
 	directoriesByMask := map[uint32][]string{}
 	for _, directory := range slices.Sorted(maps.Keys(complete)) {
-		if mask := complete[directory]; mask != 0 {
+		if mask := complete[directory] &^ w.isolatedMask; mask != 0 {
 			directoriesByMask[mask] = append(directoriesByMask[mask], directory)
+		}
+		for index := range bitmask.IterateIndexes(complete[directory] & w.isolatedMask) {
+			directoriesByMask[1<<index] = append(directoriesByMask[1<<index], directory)
 		}
 	}
 	for _, mask := range slices.Sorted(maps.Keys(directoriesByMask)) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"math/bits"
 	"slices"
 	"strings"
 	"time"
@@ -44,6 +45,7 @@ func (w *watcher) applyOutcome(stopped outcome) {
 		return
 	}
 	deliveredMask := w.convertMask(job.GetSpec(), delivered.ComputeDeliveredMask(job))
+	w.isolatedMask &^= deliveredMask
 	if deliveredMask != 0 && !b.isOutdated {
 		w.Log("%s has delivered %s: %v for %v", job.GetId(), w.describeBatch(b.directories, deliveredMask),
 			units.Bytes(job.GetBytesTotal()), units.Money(job.GetSpentNanodollars()))
@@ -94,6 +96,17 @@ func (w *watcher) retryBatch(b *batch, job *hopcopyv1.Job) {
 		}
 		return
 	}
+	// Without a failed key, the cause may be any one destination, such as a missing bucket.
+	hasFailedAsWhole := job.GetObjectsFailed() == 0 &&
+		(job.GetState() == hopcopyv1.JobState_JOB_STATE_FAILED || job.GetState() == hopcopyv1.JobState_JOB_STATE_REFUSED && !isRefusedCost)
+	if hasFailedAsWhole && bits.OnesCount32(b.mask) > 1 {
+		half := selectLowerHalf(b.mask)
+		retryPart(b.directories, half, job.GetReason())
+		retryPart(b.directories, b.mask&^half, job.GetReason())
+		return
+	} else if hasFailedAsWhole {
+		w.isolatedMask |= b.mask
+	}
 	failedMask := cmp.Or(b.mask&w.findFailedMask(job), b.mask)
 	addPart(b.directories, b.mask&^failedMask)
 	var others []string
@@ -112,6 +125,15 @@ func (w *watcher) retryBatch(b *batch, job *hopcopyv1.Job) {
 	for _, directories := range splitEvenly(others, 2) {
 		retryPart(directories, failedMask, cause)
 	}
+}
+
+// selectLowerHalf returns the lower half of the set bits of mask.
+func selectLowerHalf(mask uint32) uint32 {
+	upper := mask
+	for range bits.OnesCount32(mask) / 2 {
+		upper &= upper - 1
+	}
+	return mask &^ upper
 }
 
 // findFailedMask returns the destinations at which job has failed a key.

@@ -74,6 +74,8 @@ type watcher struct {
 	state   *hopcopyv1.WatchState
 	// isStale means that a job has stopped since state was read.
 	isStale bool
+	// isolatedMask holds the destinations whose own job has failed as a whole. Until one succeeds, they share no job.
+	isolatedMask uint32
 	// batches holds all complete directories that are known to be undelivered, oldest first.
 	batches  []*batch
 	outcomes chan outcome

@@ -249,3 +249,23 @@ func TestDeletionByAnotherJobInvalidatesItsDirectoriesOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestPartnerThatFailsWholeJobsIsIsolatedUntilItSucceeds(t *testing.T) {
+	runInBubble(t, func(f *fixture) {
+		f.addPartner("c", "**")
+		f.endJob = func(job *hopcopyv1.Job) {
+			if slices.ContainsFunc(job.Spec.Destinations, func(l *hopcopyv1.Location) bool { return l.Partner == "b" }) {
+				job.State, job.Reason = stateFailed, "no such bucket"
+			}
+		}
+		f.finishRuns(1, "x")
+		f.restartWatch()
+		f.requireSubmissions(4*jobDuration, "x/ to a", "x/ to a b c", "x/ to b", "x/ to b c", "x/ to c")
+		f.finishRuns(1, "y")
+		f.requireSubmissions(testInterval, "y/ to a c", "y/ to b")
+		f.update(func() { f.endJob = nil })
+		f.requireSubmissions(time.Hour, "x/ to b")
+		f.finishRuns(1, "z")
+		f.requireSubmissions(testInterval, "z/ to a b c")
+	})
+}
