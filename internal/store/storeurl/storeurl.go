@@ -3,7 +3,6 @@ package storeurl
 
 import (
 	"net/url"
-	"regexp"
 	"strings"
 
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -18,12 +17,17 @@ const (
 	SchemeAzure     = "az"
 )
 
-var schemePattern = regexp.MustCompile(`^([A-Za-z][A-Za-z0-9+.-]*)://`)
-
-// ParseScheme returns "" for a directory path.
+// ParseScheme returns "" for a directory path. A scheme has the syntax of RFC 3986, and is followed by "://".
 func ParseScheme(location string) string {
-	if match := schemePattern.FindStringSubmatch(location); match != nil {
-		return match[1]
+	for index, character := range location {
+		switch {
+		case 'a' <= character && character <= 'z', 'A' <= character && character <= 'Z':
+		case index > 0 && ('0' <= character && character <= '9' || strings.ContainsRune("+.-", character)):
+		case strings.HasPrefix(location[index:], "://"):
+			return location[:index]
+		default:
+			return ""
+		}
 	}
 	return ""
 }
@@ -53,8 +57,10 @@ func GetFeatures(location string) store.Features {
 // GetDirectory returns the path of a directory location. It returns any other location unchanged, and false.
 func GetDirectory(location string) (path string, isDirectory bool) {
 	scheme := ParseScheme(location)
-	if parsed, err := url.Parse(location); err == nil && scheme == SchemeFile {
-		return parsed.Path, true
+	if scheme == SchemeFile {
+		if parsed, err := url.Parse(location); err == nil {
+			return parsed.Path, true
+		}
 	}
 	return location, scheme == ""
 }
@@ -77,9 +83,9 @@ func ReplaceDirectory(location, path string) string {
 }
 
 // ContainsLocation reports whether inner is outer or lies below it. An Azure URL without an account may be in any.
+// The coordinator's event loop calls it for each pair of jobs, so it must be cheap. See journal/one-allocator.md.
 func ContainsLocation(outer, inner string) bool {
-	_, isInside := CutLocation(outer, inner)
-	return isInside
+	return ContainsSpelling(outer, alignAccount(outer, inner))
 }
 
 // IsSameLocation reports whether a and b name one directory or prefix.
@@ -97,19 +103,30 @@ func NormalizeLocation(location string) string {
 
 // CutLocation is ContainsLocation that also returns the prefix of inner's keys in outer.
 func CutLocation(outer, inner string) (prefix string, isInside bool) {
-	outerContainer, outerAccount, _ := strings.Cut(getAuthority(outer), "@")
-	innerContainer, innerAccount, _ := strings.Cut(getAuthority(inner), "@")
-	lacksAccount := outerAccount == "" || innerAccount == ""
-	if ParseScheme(outer) == SchemeAzure && outerContainer == innerContainer && lacksAccount {
-		inner = ReplaceAuthority(inner, outer)
-	}
-	return cutText(outer, inner)
+	inner, _ = GetDirectory(alignAccount(outer, inner))
+	outer, _ = GetDirectory(outer)
+	return strings.CutPrefix(inner+"/", strings.TrimSuffix(outer, "/")+"/")
 }
 
 // ContainsSpelling is ContainsLocation that also requires both or neither of the URLs to name an Azure account.
 func ContainsSpelling(outer, inner string) bool {
-	_, isInside := cutText(outer, inner)
-	return isInside
+	outer, _ = GetDirectory(outer)
+	inner, _ = GetDirectory(inner)
+	suffix, hasPrefix := strings.CutPrefix(inner, strings.TrimSuffix(outer, "/"))
+	return hasPrefix && (suffix == "" || suffix[0] == '/')
+}
+
+// alignAccount returns inner with the authority of outer, if both name one Azure container and either lacks an account.
+func alignAccount(outer, inner string) string {
+	if !strings.HasPrefix(outer, SchemeAzure+"://") {
+		return inner
+	}
+	outerContainer, outerAccount, _ := strings.Cut(getAuthority(outer), "@")
+	innerContainer, innerAccount, _ := strings.Cut(getAuthority(inner), "@")
+	if outerContainer == innerContainer && (outerAccount == "" || innerAccount == "") {
+		return ReplaceAuthority(inner, outer)
+	}
+	return inner
 }
 
 // getAuthority returns the bucket, or the container with any account, of a URL. It is empty for a directory path.
@@ -125,10 +142,4 @@ func getAuthority(location string) string {
 // ReplaceAuthority returns the URL location with the bucket, or the container and account, of the URL other.
 func ReplaceAuthority(location, other string) string {
 	return strings.Replace(location, "://"+getAuthority(location), "://"+getAuthority(other), 1)
-}
-
-func cutText(outer, inner string) (prefix string, isInside bool) {
-	outer, _ = GetDirectory(outer)
-	inner, _ = GetDirectory(inner)
-	return strings.CutPrefix(inner+"/", strings.TrimSuffix(outer, "/")+"/")
 }
