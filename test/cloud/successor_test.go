@@ -236,6 +236,20 @@ func TestJobFinishesAfterAFaultOfItsCoordinator(t *testing.T) {
 	}
 }
 
+// waitForGatewayReports returns once each gateway has reported its address, and at least one of them is a relay.
+func (f *fixture) waitForGatewayReports() {
+	f.waitUntil("all gateways have reported, including a relay", func() bool {
+		hasRelay := false
+		for _, node := range fetchDocument[struct{ Nodes []harness.Node }](f, 0, "cluster", "status").Nodes {
+			if node.Role == "gateway" && node.Address == "" {
+				return false
+			}
+			hasRelay = hasRelay || node.Role == "gateway" && node.Region != sourceRegion && node.Region != gcpRegion
+		}
+		return hasRelay
+	})
+}
+
 func TestCoordinatorThatWakesAfterATakeoverOnlyDeletesItself(t *testing.T) {
 	t.Parallel()
 	readGate := newRequestGate(t, isSourceRead)
@@ -260,9 +274,9 @@ func TestCoordinatorThatWakesAfterATakeoverOnlyDeletesItself(t *testing.T) {
 	}
 	f := newFixture(t, config, 3*units.MB, "gs")
 	f.runInit("")
-	// Without a relay, no gateway is still booting at the first read. Its join would fail, which deletes its VM.
-	job := fetchDocument[harness.Job](f, 0, f.buildCopyArguments("--detach", "--strategy", "direct")...)
+	job := f.startJob()
 	f.waitUntil("the job reads the source", readGate.isReached.Load)
+	f.waitForGatewayReports() // The freeze would fail the join of a booting gateway, which deletes its VM.
 	first := f.cloud.ListVMs()[0]
 	frozen.Store(&first)
 	thaw := f.cloud.FreezeVM(first.Name)
