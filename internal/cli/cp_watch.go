@@ -5,14 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
-	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/cli/report"
 	"github.com/hopcopy/hopcopy/internal/job/delivered"
 	"github.com/hopcopy/hopcopy/internal/job/remote"
@@ -84,7 +86,7 @@ func (o *globalOptions) runWatch(command *cobra.Command, spec *hopcopyv1.JobSpec
 	if o.order.Spec = spec; o.rented != nil && o.needsConfirmation(command) {
 		return wrapExitCode(exitUsage, errors.New("--watch rents VMs without asking; confirm that with --yes"))
 	}
-	go warnOfEdits(command, flags.interval, config.Log)
+	config.FindChangedFile = newChangeDetector(command)
 	// One partner's store must not keep the others waiting. The gateways of each job repeat the checks.
 	if err := o.checkStoresWithinCap(command, spec); err != nil {
 		config.Log("Warning: %v", err)
@@ -127,15 +129,27 @@ func (o *globalOptions) runWatch(command *cobra.Command, spec *hopcopyv1.JobSpec
 	return o.runWithConnection(command, localcloud.PurposeRunJobs, isOwnJob, run)
 }
 
-// warnOfEdits logs each change of the delivery file until the command ends. The watch does not apply it, because a
-// file that is being edited may hold a filter that would disclose keys.
-func warnOfEdits(command *cobra.Command, interval time.Duration, log func(format string, arguments ...any)) {
-	path := command.Flags().Lookup("delivery").Value.String()
-	previous, err := os.Stat(path)
-	for err == nil && previous.Mode().IsRegular() && concurrent.Sleep(command.Context(), interval) == nil {
-		if current, err := os.Stat(path); err == nil && !current.ModTime().Equal(previous.ModTime()) {
-			log("Warning: %s has changed; the old partners and filters apply until the watch is restarted", path)
-			previous = current
+// newChangeDetector returns a watch.Config.FindChangedFile for the delivery file and the filter files.
+func newChangeDetector(command *cobra.Command) func() string {
+	paths := []string{command.Flags().Lookup("delivery").Value.String()}
+	for _, argument := range command.Flags().Lookup("destination-filter").Value.(pflag.SliceValue).GetSlice() {
+		_, path, _ := strings.Cut(argument, "=")
+		paths = append(paths, path)
+	}
+	initial := map[string]fs.FileInfo{}
+	for _, path := range paths {
+		if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() {
+			initial[path] = info
 		}
+	}
+	return func() string {
+		for path, info := range initial {
+			current, err := os.Stat(path)
+			if err != nil || !os.SameFile(current, info) || !current.ModTime().Equal(info.ModTime()) ||
+				current.Size() != info.Size() {
+				return path
+			}
+		}
+		return ""
 	}
 }

@@ -27,6 +27,9 @@ const (
 var ErrNoBudget = errors.New("--watch needs a monthly budget, because --max-cost caps only each job; " +
 	"set HOPCOPY_MONTHLY_BUDGET, or give --monthly-budget to 'init', 'cluster up' or every 'coordinator'")
 
+// ErrSettingsChanged ends a watch, because its filters may select keys that have been withdrawn.
+var ErrSettingsChanged = errors.New("the watch submits nothing more; restart it to apply the change")
+
 // A Cluster runs the jobs of a watch. The calls about a job are concurrent, and return when it is no longer active.
 type Cluster interface {
 	ReadState(ctx context.Context) (*hopcopyv1.WatchState, error)
@@ -47,6 +50,8 @@ type Config struct {
 	Interval time.Duration
 	// MaxDepth is the number of levels below the source in which a directory can be complete.
 	MaxDepth int
+	// FindChangedFile, if set, returns a file behind Spec that has changed since the start, or "".
+	FindChangedFile func() string
 	// Log prints one line.
 	Log func(format string, arguments ...any)
 }
@@ -76,6 +81,10 @@ type watcher struct {
 	isStale bool
 	// isolatedMask holds the destinations whose own job has failed as a whole. Until one succeeds, they share no job.
 	isolatedMask uint32
+	// supersededMask holds the destinations at which a job with another filter was submitted after filterTimes.
+	supersededMask uint32
+	// filterTimes holds, by destination, the later of the watch's start and the first state's other_filter_times.
+	filterTimes []time.Time
 	// batches holds all complete directories that are known to be undelivered, oldest first.
 	batches  []*batch
 	outcomes chan outcome
@@ -83,7 +92,8 @@ type watcher struct {
 	summary  Summary
 }
 
-// Run polls until ctx ends, and leaves its active jobs running. Only an error of the first poll ends it earlier.
+// Run polls until ctx ends, and leaves its active jobs running. Only an error of the first poll, or
+// ErrSettingsChanged, ends it earlier.
 func Run(ctx context.Context, config Config) (Summary, error) {
 	w := &watcher{Config: config, isStale: true, outcomes: make(chan outcome), summary: Summary{[]string{}, []string{}}}
 	var err error
@@ -97,6 +107,7 @@ func Run(ctx context.Context, config Config) (Summary, error) {
 	ticker := time.NewTicker(config.Interval)
 	defer ticker.Stop()
 	startTime := time.Now()
+	w.filterTimes = slices.Repeat([]time.Time{startTime}, len(w.filters))
 	if err := w.runPoll(ctx); err != nil && ctx.Err() == nil {
 		return w.summary, err
 	} else if err == nil {
@@ -104,7 +115,9 @@ func Run(ctx context.Context, config Config) (Summary, error) {
 			w.Interval, w.MaxDepth, time.Since(startTime).Round(time.Millisecond), len(w.state.GetDeliveredMasks()))
 	}
 	for w.waitForPoll(ctx, ticker.C) {
-		if err := w.runPoll(ctx); err != nil && ctx.Err() == nil {
+		if err := w.runPoll(ctx); errors.Is(err, ErrSettingsChanged) {
+			return w.summary, err
+		} else if err != nil && ctx.Err() == nil {
 			w.Log("the poll has failed, and is repeated: %v", err)
 		}
 	}
@@ -153,6 +166,11 @@ func (w *watcher) runPoll(ctx context.Context) error {
 		complete[directory] &^= covered.getMask(directory)
 	}
 	w.batches = append(w.batches, w.formBatches(ctx, complete)...)
+	if w.FindChangedFile != nil {
+		if path := w.FindChangedFile(); path != "" {
+			return fmt.Errorf("%s has changed: %w", path, ErrSettingsChanged)
+		}
+	}
 	w.startDueBatches(ctx)
 	return scanErr
 }
@@ -164,9 +182,25 @@ func (w *watcher) readState(ctx context.Context) error {
 	} else if state.GetMonthlyBudgetNanodollars() == 0 {
 		return ErrNoBudget
 	}
+	w.detectOtherFilters(state)
 	w.adoptJobs(state.GetUnfinishedJobs())
 	w.state, w.isStale = state, false
 	return nil
+}
+
+// detectOtherFilters updates supersededMask. It does not end the watch, whose automatic restart would use its old filter.
+func (w *watcher) detectOtherFilters(state *hopcopyv1.WatchState) {
+	for index, timestamp := range state.GetOtherFilterTimes() {
+		switch submitTime := timestamp.AsTime(); {
+		case !submitTime.After(w.filterTimes[index]) || w.supersededMask&(1<<index) != 0:
+		case w.state == nil: // The cluster's clock may be ahead.
+			w.filterTimes[index] = submitTime
+		default:
+			w.supersededMask |= 1 << index
+			w.Log("Warning: %s gets nothing more, because a later job had another filter there; "+
+				"give the watch that filter, and restart it", w.Spec.FormatDestination(index))
+		}
+	}
 }
 
 // adoptJobs gives each unfinished job at one of the destinations a batch, whichever watch has submitted it.
@@ -191,14 +225,22 @@ func (w *watcher) adoptJobs(unfinished []*hopcopyv1.Job) {
 }
 
 // A coverage holds, by directory, the destinations that have it, and those for which a batch has it.
-type coverage struct{ delivered, batched map[string]uint32 }
+type coverage struct {
+	delivered, batched map[string]uint32
+	// supersededMask counts as covered in every directory.
+	supersededMask uint32
+}
 
 func (c coverage) getMask(directory string) uint32 {
-	return c.delivered[directory] | c.batched[directory]
+	return c.delivered[directory] | c.batched[directory] | c.supersededMask
 }
 
 func (w *watcher) listCoveredMasks() coverage {
-	covered := coverage{delivered: w.state.GetDeliveredMasks(), batched: map[string]uint32{}}
+	covered := coverage{
+		delivered:      w.state.GetDeliveredMasks(),
+		batched:        map[string]uint32{},
+		supersededMask: w.supersededMask,
+	}
 	for _, b := range w.batches {
 		for _, directory := range b.directories {
 			covered.batched[directory] |= b.mask
@@ -219,8 +261,10 @@ func (w *watcher) startDueBatches(ctx context.Context) {
 	for _, b := range w.batches {
 		switch id := b.job.GetId(); {
 		case !b.isDue():
-		case b.job != nil && !w.isCurrent(b.job.GetSpec(), b.directories, b.mask):
-			w.Log("canceling %s, which has other partners, filters or options than the watch", id)
+		case b.mask&w.supersededMask != 0 && (b.job == nil || !w.isCurrent(b.job.GetSpec(), b.directories, b.mask)):
+			b.directories = nil // A job of the later filter continues. The next scan finds what the others lack.
+		case b.job != nil && (b.mask&w.supersededMask != 0 || !w.isCurrent(b.job.GetSpec(), b.directories, b.mask)):
+			w.Log("canceling %s, which has outdated partners, filters or options", id)
 			w.startCall(ctx, b, func() (*hopcopyv1.Job, error) { return w.Cluster.CancelJob(ctx, id) })
 			b.isOutdated = true
 		case b.job.GetState().IsActive():

@@ -269,3 +269,26 @@ func TestPartnerThatFailsWholeJobsIsIsolatedUntilItSucceeds(t *testing.T) {
 		f.requireSubmissions(testInterval, "z/ to a b c")
 	})
 }
+
+func TestLaterWithdrawalStopsTheDeliveriesToItsPartnerUntilARestart(t *testing.T) {
+	runInBubble(t, func(f *fixture) {
+		f.finishRuns(1, "x")
+		f.restartWatch()
+		f.requireSubmissions(time.Hour, "x/ to a b")
+		f.update(func() {
+			f.jobs = append(f.jobs, &hopcopyv1.Job{
+				State: stateDone, SubmitTime: timestamppb.Now(),
+				Spec: &hopcopyv1.JobSpec{
+					Destinations: []*hopcopyv1.Location{{Url: "/b", Rules: []*hopcopyv1.FilterRule{{Glob: "done"}}}},
+					Selection:    &hopcopyv1.Selection{DeleteRemoved: true, DeleteExcluded: true},
+				},
+				Destinations: []*hopcopyv1.DestinationProgress{{Counts: &hopcopyv1.ObjectCounts{Deleted: 1}}},
+			})
+		})
+		f.finishRuns(1, "y")
+		f.requireSubmissions(24*time.Hour, "y/ to a")
+		f.spec.Destinations[1].Rules[0].Glob = "done"
+		f.restartWatch()
+		f.requireSubmissions(time.Hour, "x/ y/ to b")
+	})
+}

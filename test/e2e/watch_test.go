@@ -83,6 +83,20 @@ func TestRestartedWatchNeitherMissesNorRepeatsARun(t *testing.T) {
 	require.NoDirExists(t, filepath.Join(f.destinations[0], "2027"))
 }
 
+func TestWatchExitsAfterAnEditOfItsFile(t *testing.T) {
+	f := newFixture(t)
+	f.startCluster("--monthly-budget", "5")
+	f.writeSourceKeys("a/S1/reads", "a/done", "b/S1/reads")
+	watch := f.cli.StartCommand(f.ctx, "cp", "--delivery", f.writeDeliveryFile(watchFlagLines, `["+ **"]`))
+	f.waitForRun("a", 0, 1)
+	f.writeDeliveryFile(watchFlagLines, `["- S1/", "+ **"]`)
+	f.writeSourceKeys("b/done")
+	result := watch.WaitForResult()
+	require.Equal(t, 1, result.ExitCode)
+	require.Contains(t, result.Stderr, "has changed: the watch submits nothing more")
+	require.Len(t, f.waitForRun("a", 0, 1), 1)
+}
+
 func TestFailingRunHoldsUpNoOtherRunOrPartner(t *testing.T) {
 	f := newFixture(t)
 	f.startCluster("--monthly-budget", "5")

@@ -3888,8 +3888,11 @@ type WatchState struct {
 	MonthlyBudgetNanodollars int64 `protobuf:"varint,3,opt,name=monthly_budget_nanodollars,json=monthlyBudgetNanodollars,proto3" json:"monthly_budget_nanodollars,omitempty"`
 	// What the month's spend and the reservations leave of it.
 	AvailableNanodollars int64 `protobuf:"varint,4,opt,name=available_nanodollars,json=availableNanodollars,proto3" json:"available_nanodollars,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// By destination: the submit time of the newest recent job that has withdrawn copies there, or was a watch's, under
+	// another filter. The Unix epoch if there is none.
+	OtherFilterTimes []*timestamppb.Timestamp `protobuf:"bytes,5,rep,name=other_filter_times,json=otherFilterTimes,proto3" json:"other_filter_times,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WatchState) Reset() {
@@ -3948,6 +3951,13 @@ func (x *WatchState) GetAvailableNanodollars() int64 {
 		return x.AvailableNanodollars
 	}
 	return 0
+}
+
+func (x *WatchState) GetOtherFilterTimes() []*timestamppb.Timestamp {
+	if x != nil {
+		return x.OtherFilterTimes
+	}
+	return nil
 }
 
 type GetClusterRequest struct {
@@ -4501,13 +4511,14 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x06probes\x18\x02 \x03(\v2\x0f.hopcopy.v1.JobR\x06probes\x12&\n" +
 	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"?\n" +
 	"\x14GetWatchStateRequest\x12'\n" +
-	"\x04spec\x18\x01 \x01(\v2\x13.hopcopy.v1.JobSpecR\x04spec\"\xd1\x02\n" +
+	"\x04spec\x18\x01 \x01(\v2\x13.hopcopy.v1.JobSpecR\x04spec\"\x9b\x03\n" +
 	"\n" +
 	"WatchState\x12S\n" +
 	"\x0fdelivered_masks\x18\x01 \x03(\v2*.hopcopy.v1.WatchState.DeliveredMasksEntryR\x0edeliveredMasks\x128\n" +
 	"\x0funfinished_jobs\x18\x02 \x03(\v2\x0f.hopcopy.v1.JobR\x0eunfinishedJobs\x12<\n" +
 	"\x1amonthly_budget_nanodollars\x18\x03 \x01(\x03R\x18monthlyBudgetNanodollars\x123\n" +
-	"\x15available_nanodollars\x18\x04 \x01(\x03R\x14availableNanodollars\x1aA\n" +
+	"\x15available_nanodollars\x18\x04 \x01(\x03R\x14availableNanodollars\x12H\n" +
+	"\x12other_filter_times\x18\x05 \x03(\v2\x1a.google.protobuf.TimestampR\x10otherFilterTimes\x1aA\n" +
 	"\x13DeliveredMasksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x13\n" +
@@ -4690,32 +4701,33 @@ var file_hopcopy_v1_job_proto_depIdxs = []int32{
 	6,  // 58: hopcopy.v1.GetWatchStateRequest.spec:type_name -> hopcopy.v1.JobSpec
 	53, // 59: hopcopy.v1.WatchState.delivered_masks:type_name -> hopcopy.v1.WatchState.DeliveredMasksEntry
 	18, // 60: hopcopy.v1.WatchState.unfinished_jobs:type_name -> hopcopy.v1.Job
-	45, // 61: hopcopy.v1.Cluster.nodes:type_name -> hopcopy.v1.Node
-	34, // 62: hopcopy.v1.JobService.SubmitJob:input_type -> hopcopy.v1.SubmitJobRequest
-	14, // 63: hopcopy.v1.JobService.UploadListPiece:input_type -> hopcopy.v1.ListPiece
-	36, // 64: hopcopy.v1.JobService.GetJob:input_type -> hopcopy.v1.GetJobRequest
-	39, // 65: hopcopy.v1.JobService.ListJobs:input_type -> hopcopy.v1.ListJobsRequest
-	35, // 66: hopcopy.v1.JobService.PauseJob:input_type -> hopcopy.v1.JobReference
-	37, // 67: hopcopy.v1.JobService.ResumeJob:input_type -> hopcopy.v1.ResumeJobRequest
-	35, // 68: hopcopy.v1.JobService.CancelJob:input_type -> hopcopy.v1.JobReference
-	38, // 69: hopcopy.v1.JobService.RecordRequiredCost:input_type -> hopcopy.v1.RecordRequiredCostRequest
-	41, // 70: hopcopy.v1.JobService.GetWatchState:input_type -> hopcopy.v1.GetWatchStateRequest
-	43, // 71: hopcopy.v1.JobService.GetCluster:input_type -> hopcopy.v1.GetClusterRequest
-	18, // 72: hopcopy.v1.JobService.SubmitJob:output_type -> hopcopy.v1.Job
-	15, // 73: hopcopy.v1.JobService.UploadListPiece:output_type -> hopcopy.v1.UploadListPieceResponse
-	18, // 74: hopcopy.v1.JobService.GetJob:output_type -> hopcopy.v1.Job
-	40, // 75: hopcopy.v1.JobService.ListJobs:output_type -> hopcopy.v1.ListJobsResponse
-	18, // 76: hopcopy.v1.JobService.PauseJob:output_type -> hopcopy.v1.Job
-	18, // 77: hopcopy.v1.JobService.ResumeJob:output_type -> hopcopy.v1.Job
-	18, // 78: hopcopy.v1.JobService.CancelJob:output_type -> hopcopy.v1.Job
-	18, // 79: hopcopy.v1.JobService.RecordRequiredCost:output_type -> hopcopy.v1.Job
-	42, // 80: hopcopy.v1.JobService.GetWatchState:output_type -> hopcopy.v1.WatchState
-	44, // 81: hopcopy.v1.JobService.GetCluster:output_type -> hopcopy.v1.Cluster
-	72, // [72:82] is the sub-list for method output_type
-	62, // [62:72] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	55, // 61: hopcopy.v1.WatchState.other_filter_times:type_name -> google.protobuf.Timestamp
+	45, // 62: hopcopy.v1.Cluster.nodes:type_name -> hopcopy.v1.Node
+	34, // 63: hopcopy.v1.JobService.SubmitJob:input_type -> hopcopy.v1.SubmitJobRequest
+	14, // 64: hopcopy.v1.JobService.UploadListPiece:input_type -> hopcopy.v1.ListPiece
+	36, // 65: hopcopy.v1.JobService.GetJob:input_type -> hopcopy.v1.GetJobRequest
+	39, // 66: hopcopy.v1.JobService.ListJobs:input_type -> hopcopy.v1.ListJobsRequest
+	35, // 67: hopcopy.v1.JobService.PauseJob:input_type -> hopcopy.v1.JobReference
+	37, // 68: hopcopy.v1.JobService.ResumeJob:input_type -> hopcopy.v1.ResumeJobRequest
+	35, // 69: hopcopy.v1.JobService.CancelJob:input_type -> hopcopy.v1.JobReference
+	38, // 70: hopcopy.v1.JobService.RecordRequiredCost:input_type -> hopcopy.v1.RecordRequiredCostRequest
+	41, // 71: hopcopy.v1.JobService.GetWatchState:input_type -> hopcopy.v1.GetWatchStateRequest
+	43, // 72: hopcopy.v1.JobService.GetCluster:input_type -> hopcopy.v1.GetClusterRequest
+	18, // 73: hopcopy.v1.JobService.SubmitJob:output_type -> hopcopy.v1.Job
+	15, // 74: hopcopy.v1.JobService.UploadListPiece:output_type -> hopcopy.v1.UploadListPieceResponse
+	18, // 75: hopcopy.v1.JobService.GetJob:output_type -> hopcopy.v1.Job
+	40, // 76: hopcopy.v1.JobService.ListJobs:output_type -> hopcopy.v1.ListJobsResponse
+	18, // 77: hopcopy.v1.JobService.PauseJob:output_type -> hopcopy.v1.Job
+	18, // 78: hopcopy.v1.JobService.ResumeJob:output_type -> hopcopy.v1.Job
+	18, // 79: hopcopy.v1.JobService.CancelJob:output_type -> hopcopy.v1.Job
+	18, // 80: hopcopy.v1.JobService.RecordRequiredCost:output_type -> hopcopy.v1.Job
+	42, // 81: hopcopy.v1.JobService.GetWatchState:output_type -> hopcopy.v1.WatchState
+	44, // 82: hopcopy.v1.JobService.GetCluster:output_type -> hopcopy.v1.Cluster
+	73, // [73:83] is the sub-list for method output_type
+	63, // [63:73] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_hopcopy_v1_job_proto_init() }

@@ -109,6 +109,7 @@ func ReadState(ctx context.Context, work store.Metadata, spec *hopcopyv1.JobSpec
 		return nil, fmt.Errorf("write the work store's index of delivered directories: %w", err)
 	}
 	for index, f := range files {
+		state.OtherFilterTimes = append(state.OtherFilterTimes, timestamppb.New(f.otherFilterTime))
 		for directory := range f.directories {
 			state.DeliveredMasks[directory] |= 1 << index
 		}

@@ -48,6 +48,7 @@ func (f *file) replayJobs(jobs []*hopcopyv1.Job, spec *hopcopyv1.JobSpec, destin
 				continue
 			}
 			hasUnfinishedJob = hasUnfinishedJob || job.GetState().IsUnfinished()
+			f.recordOtherFilter(job, index, spec)
 			earlierDeletions := deletions
 			if mayHaveDeleted(job, index) {
 				d := deletion{submitTime: submitTime, stopTime: submitTime.Add(units.ConvertSeconds(job.GetElapsedSeconds()))}
@@ -63,6 +64,16 @@ func (f *file) replayJobs(jobs []*hopcopyv1.Job, spec *hopcopyv1.JobSpec, destin
 		}
 	}
 	f.advanceCoverage(coveredUntil, deletions)
+}
+
+// recordOtherFilter updates otherFilterTime if job, at its destination at index, supersedes the filter of a watch.
+func (f *file) recordOtherFilter(job *hopcopyv1.Job, index int, watchSpec *hopcopyv1.JobSpec) {
+	spec := job.GetSpec()
+	isOwnTarget := IsWatchJob(job, watchSpec) && computeTargetID(spec, index) == f.targetID
+	if (spec.GetSelection().GetDeleteExcluded() || isOwnTarget) &&
+		selection.ComputeID(spec.GetSelection(), spec.GetDestinations()[index]) != f.filterID {
+		f.otherFilterTime = job.GetSubmitTime().AsTime()
+	}
 }
 
 // advanceCoverage stops before a deletion that spans coveredUntil, so that its concurrent jobs are not replayed without it.
