@@ -110,7 +110,7 @@ func TestJobForADirectoryChangesNothingOutsideIt(t *testing.T) {
 
 	job := f.runCopy(0, "--max-cost", "1", "--directory", "run1", "--delete")
 	require.EqualValues(t, 2, job.ObjectsTotal)
-	require.Regexp(t, `Directories +run1/`, string(f.cli.RunCommand(f.ctx, "job", "status", job.ID).Stdout))
+	require.Regexp(t, `Directories +run1/`, f.cli.RunCommand(f.ctx, "job", "status", job.ID).Stdout)
 	for _, destination := range f.destinations {
 		require.NoError(t, dataset.CompareTrees(f.source+"/run1", destination+"/run1"))
 		require.FileExists(t, destination+"/run10/old")
