@@ -87,6 +87,27 @@ func TestStopCompletesOnlyOnceUnreachableGatewaysHaveRunOut(t *testing.T) {
 	}
 }
 
+func TestPauseAfterALossOfStateAwaitsTheForgottenGateways(t *testing.T) {
+	for name, isUnstoppable := range map[string]bool{"unreachable": true, "stopped": false} {
+		t.Run(name, func(t *testing.T) {
+			s := startAutonomousJob(t, 2*looseCap, time.Hour/4)
+			s.Network.HostRate = 4 // The gateways hold far more than they can send.
+			for _, g := range s.Provider.Running {
+				g.IsUnstoppable = isUnstoppable
+			}
+			start := s.Now
+			s.PartitionedUntil = start.Add(time.Hour)
+			s.RestoreBackup(map[string][]byte{})
+			s.RunUntil(func() bool { return s.Machine != nil })
+			require.NoError(t, s.Machine.PauseJob(s.id))
+			s.RunFor(time.Second)
+			s.requireEnd(paused)
+			require.Equal(t, isUnstoppable, s.Now.Sub(start) > wire.MaxAutonomy)
+			require.Zero(t, s.measureRate(time.Minute))
+		})
+	}
+}
+
 func TestOutageOfTheWorkStoreForfeitsNoGrant(t *testing.T) {
 	s := startAutonomousJob(t, 2*looseCap, 0)
 	s.IsWorkStoreReadOnly = true

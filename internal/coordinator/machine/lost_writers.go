@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -16,10 +17,23 @@ func addLostWriter(j *job, g *fleet.Gateway) {
 	if g.IsBooting() && !g.IsUnverified() {
 		return
 	}
-	writer := &wire.LostWriter{GatewayId: g.ID, ExpiryUnixNanos: min(
-		g.Account.LeaseDeadline().UnixNano(), j.cluster.clock.Now().Add(wire.MaxAutonomy+autonomyMargin).UnixNano())}
+	recordLostWriter(j, &wire.Peer{Id: g.ID, Region: g.Region}, g.Account.LeaseDeadline().UnixNano())
+}
+
+// addForgottenWriters does the same for the destination gateways of a mark, whose records are lost, and stops them.
+func addForgottenWriters(j *job, peers []*wire.Peer) {
+	for _, peer := range peers {
+		recordLostWriter(j, peer, math.MaxInt64)
+		j.cluster.output.Stops = append(j.cluster.output.Stops, peer.Id)
+		j.cluster.output.requireCommit()
+	}
+}
+
+func recordLostWriter(j *job, peer *wire.Peer, leaseDeadlineUnixNanos int64) {
+	writer := &wire.LostWriter{GatewayId: peer.Id, ExpiryUnixNanos: min(
+		leaseDeadlineUnixNanos, j.cluster.clock.Now().Add(wire.MaxAutonomy+autonomyMargin).UnixNano())}
 	for index, region := range j.getSpec().ListDestinationRegions() {
-		if region == g.Region {
+		if region == peer.Region {
 			writer.DestinationMask |= 1 << index
 		}
 	}

@@ -77,6 +77,10 @@ func (p *providerView) HandleStopConfirmation(gatewayID string) {
 	if g, exists := p.table.lookupGateway(gatewayID); exists {
 		removeLostWriter(g.job, gatewayID)
 		g.job.fleet.Provider.ConfirmStop(g.Gateway)
+		return
+	}
+	for _, j := range p.table.jobs {
+		removeLostWriter(j, gatewayID)
 	}
 }
 

@@ -134,6 +134,7 @@ func rebuildFromMark(j *job, mark *wire.Mark) {
 	restoreSourceFingerprint(j, mark.SourceFingerprint)
 	wasActive := view.State.IsActive()
 	if wasActive {
+		addForgottenWriters(j, mark.DestinationGateways)
 		record.CompletedMask = 0 // The job may have deleted a completion marker since the mark.
 	}
 	markedCounts := status.CopyReportedPass(record, j.progress)
