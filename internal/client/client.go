@@ -23,6 +23,8 @@ import (
 const (
 	// leaderTimeout is how long a call looks for a leader after its first failure.
 	leaderTimeout = 45 * time.Second
+	// failoverTimeout replaces it once the cluster has answered. A command then outlasts what its job's transfer does.
+	failoverTimeout = leaderTimeout + wire.MaxAutonomy
 	// workStoreTimeout is how long it waits for a leader without the work store to find it, or to be replaced.
 	workStoreTimeout = 5 * time.Second
 	// The first retries are frequent, because a coordinator that a command has just started leads within milliseconds.
@@ -122,6 +124,10 @@ func (c *Client) Close() { c.transport.CloseIdleConnections() }
 func (c *Client) retryUntilLeaderAnswers(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		var deadline, workStoreDeadline time.Time
+		timeout := leaderTimeout
+		if c.hasAnswered.Load() {
+			timeout = failoverTimeout
+		}
 		delays := backoff.ExponentialBackOff{InitialInterval: minRetryDelay, MaxInterval: maxRetryDelay, Multiplier: 1.2}
 		for {
 			if c.beforeAttempt != nil {
@@ -150,10 +156,10 @@ func (c *Client) retryUntilLeaderAnswers(next connect.UnaryFunc) connect.UnaryFu
 			case lacksWorkStore(err) && time.Now().After(workStoreDeadline):
 				return nil, noteUnknownEffect(request, err)
 			case deadline.IsZero():
-				deadline = time.Now().Add(leaderTimeout)
+				deadline = time.Now().Add(timeout)
 			case time.Now().After(deadline):
 				return nil, noteUnknownEffect(request,
-					fmt.Errorf("no leader at %s for %v: %w", strings.Join(called.addresses, ", "), leaderTimeout, err))
+					fmt.Errorf("no leader at %s for %v: %w", strings.Join(called.addresses, ", "), timeout, err))
 			}
 			c.failureCount.Add(1)
 			time.Sleep(delays.NextBackOff())
