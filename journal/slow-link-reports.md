@@ -57,3 +57,9 @@ have a probability of about 2%. The gateways' stops were not logged, so the link
 The gateways were released because of a false `vm_slow`. A trial with more receivers compares its windows with one earlier window. At this scale a
 sender needs over 3 s for a chunk, so that window can be almost empty. The job then kept one of eight source VMs, and ran at a sixth of the link's
 slow rate. That happened in four of eight logged runs. It costs time only. [overload.md](overload.md#a-slow-link-mistaken-for-slow-vms) has the fix.
+
+## A discounted rate is no proof
+
+The factor for [saturated VMs](overload.md) brought the false report back. A job with one link at 10% also gets that factor, 0.32 to 0.45 in four runs, and the link's
+evidence was divided by it, which passed for half of the earlier rate. Four of four runs of three jobs reported a recovery within 40 s. Only the measured rate counts now, and two
+of two runs reported none in 70 s. A link that recovers while the VMs carry less than half of the profile is therefore used again without an event.

@@ -220,6 +220,7 @@ func (e *Estimator) observeLinks(o *Observation, w *timeWindow, ports map[Port]p
 			vmCount := units.Gbps(w.regions[key.Src].vmCount)
 			evidence := linkEvidence{
 				rate:         w.links[key].rate / vmCount,
+				measuredRate: w.links[key].rate / vmCount,
 				plannedRate:  o.PlannedRates[key] / vmCount,
 				limitedShare: w.computeLimitedShare(key),
 				chunkBytes:   o.ChunkBytes,

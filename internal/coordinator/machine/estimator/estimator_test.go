@@ -294,6 +294,12 @@ func TestLinkThatStaysSlowIsNeverReportedAsRecovered(t *testing.T) {
 			runAt(f, 9, slowRate, traffic{isLimited: true})
 			runAt(f, 1, slowRate, traffic{rate: profileRate})
 		},
+		"is blamed on its VMs": func(f *fixture) {
+			for range 30 {
+				f.congestion.scale, f.congestion.lastEvidence = 0.15, f.observation.Now
+				runAt(f, 1, slowRate, traffic{rate: slowRate})
+			}
+		},
 		"is cut and healed": func(f *fixture) {
 			runAt(f, 5, slowRate, traffic{isUnreachable: true})
 			runAt(f, 30, slowRate, traffic{rate: slowRate})

@@ -64,8 +64,10 @@ type link struct {
 // linkEvidence is one window of a link, per sending VM.
 type linkEvidence struct {
 	rate, plannedRate units.Gbps
-	limitedShare      float64
-	chunkBytes        units.Bytes
+	// measuredRate is rate before any discount for congestion. Only it can prove a recovery.
+	measuredRate units.Gbps
+	limitedShare float64
+	chunkBytes   units.Bytes
 	// isSettled is false if a silent or new gateway may have caused the waits.
 	isSettled bool
 	// hasFullVM is set if a VM at either end is at its limit, and isStarved if another link of a route has an outage.
@@ -103,7 +105,7 @@ func (l *link) applyEvidence(now time.Time, e linkEvidence) {
 	l.unconfirmedRate = nil
 	l.loadedWindowCount++
 	l.fastWindowCount++
-	if e.rate < l.recoveryRate {
+	if e.measuredRate < l.recoveryRate {
 		l.fastWindowCount = 0
 	}
 	plannedRate := e.plannedRate
