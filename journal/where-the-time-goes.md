@@ -57,6 +57,29 @@ With those changes, 252 other machines took **281 s against a limit of 201**, at
 the first chunks arrived at 13.6, 13.8 and 13.9, the last at 255.8, 256.7 and 256.9, and the finish ended at 271.8, 272.7 and 280.1. A relay kept 64 descriptors instead of 302.
 Its core was 12% gateway, 54% kernel and tunnel, and 15% stolen, and it waited for its link 83% of the time. The finish stayed at 21 s, although 6 s were predicted for 30,000 keys; the reason is not known.
 
+## With the sender's record and the longer grants
+
+The fifth question, on 56 other machines, with 358 GB in 270,030 objects, no fault, and the pacer that probes less often. One run; every copy was right.
+
+| | |
+|---|---|
+| **Time; limit** | **396 s; 354 s**, from 8.08 Gbps of `iperf3`. That is 1.12 times, after 1.11 before |
+| Steady rate, of `iperf3` | 95% and 96%; 0.15% of the bytes were retransmitted |
+| Listing, on one machine | 7.0 s |
+| First chunk at a destination: half, 90%, last | 8.9, 8.9, 8.9 |
+| Last chunk at a source; at the slower destination | 378.8, 379.8, 379.8; 383.9, 383.9, 383.9 |
+| Last receipt; final check and marker | 383.9, 385.8, 386.1; 395.5 |
+| Cores of a source, a relay and a destination: gateway, bucket server, kernel and tunnel, stolen | 15, 5, 18, 1%; 9, 0, 29, 1%; 11, 6, 26, 1%. No disk time |
+| A source waits for; a relay | Its link 89% and the store 10%; its link 98% |
+| Small GET; small PUT; part GET; part PUT: median and p99, ms | 74, 140; 61, 95; 157, 202; 152, 192 |
+| The last machines | Had the same bytes as the others. The last source had lost 8% of its cores to its host |
+
+The record costs nothing that this run can see. Of the 42 s above the limit, 9 pass before the first chunk, 12 after the last, and 21 are the 5% by which the pacers stay below `iperf3`
+and their ramp.
+
+In a second run, all three coordinators were frozen for 45 s. The destinations kept 7.2 to 7.7 Gbps in every 5 s of that, as before it. The attached `cp` gave up after 45 s, just before
+the new term, which ended the run. A client that has had an answer now waits 105 s.
+
 ## Past the limit
 
 Without rate limits, the profile says 10 Gbps per VM and the machines carry about 3. One run each, stopped after 300, 300 and 85 s:
