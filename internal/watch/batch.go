@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math/bits"
 	"slices"
 	"strings"
 	"time"
@@ -76,11 +77,20 @@ func (b *batch) computeRequiredBudget() units.Money {
 // formBatches groups the complete directories that the same destinations lack.
 func (w *watcher) formBatches(ctx context.Context, complete map[string]uint32) (batches []*batch) {
 	directoriesByMask := map[uint32][]string{}
+	downMask := w.findDownMask()
+	isolatedMask := w.isolatedMask | downMask
+	for _, b := range w.batches { // One job finds the end of an outage. More would hold the VMs that the others need.
+		if b.isRunning && bits.OnesCount32(b.mask) == 1 && b.mask&downMask != 0 {
+			for directory := range complete {
+				complete[directory] &^= b.mask
+			}
+		}
+	}
 	for _, directory := range slices.Sorted(maps.Keys(complete)) {
-		if mask := complete[directory] &^ w.isolatedMask; mask != 0 {
+		if mask := complete[directory] &^ isolatedMask; mask != 0 {
 			directoriesByMask[mask] = append(directoriesByMask[mask], directory)
 		}
-		for index := range bitmask.IterateIndexes(complete[directory] & w.isolatedMask) {
+		for index := range bitmask.IterateIndexes(complete[directory] & isolatedMask) {
 			directoriesByMask[1<<index] = append(directoriesByMask[1<<index], directory)
 		}
 	}
@@ -97,6 +107,26 @@ func (w *watcher) formBatches(ctx context.Context, complete map[string]uint32) (
 		}
 	}
 	return batches
+}
+
+// findDownMask returns the destinations that an unfinished job waits for, or has left behind.
+func (w *watcher) findDownMask() (mask uint32) {
+	for _, job := range w.state.GetUnfinishedJobs() {
+		wait := job.GetWait()
+		isOutage := wait.GetCause() == hopcopyv1.WaitCause_WAIT_CAUSE_STORE ||
+			wait.GetCause() == hopcopyv1.WaitCause_WAIT_CAUSE_VMS
+		// A job lists again for a destination that its first pass has omitted.
+		isCatchingUp := job.GetState() == hopcopyv1.JobState_JOB_STATE_LISTING &&
+			slices.ContainsFunc(job.GetDestinations(), (*hopcopyv1.DestinationProgress).GetIsComplete)
+		for index, progress := range job.GetDestinations() {
+			isAwaited := isOutage && wait.GetRegion() == progress.GetRegion() &&
+				wait.GetRegion() != w.Spec.GetSource().GetRegion()
+			if !progress.GetIsComplete() && (progress.GetSeparation() == "down" || isCatchingUp || isAwaited) {
+				mask |= w.convertMask(job.GetSpec(), 1<<index)
+			}
+		}
+	}
+	return mask
 }
 
 func splitAtSpecLimit(directories []string) (parts [][]string) {

@@ -292,3 +292,25 @@ func TestLaterWithdrawalStopsTheDeliveriesToItsPartnerUntilARestart(t *testing.T
 		f.requireSubmissions(time.Hour, "x/ y/ to b")
 	})
 }
+
+func TestPartnerThatIsDownGetsOneJobOfItsOwn(t *testing.T) {
+	runInBubble(t, func(f *fixture) {
+		f.endJob = func(job *hopcopyv1.Job) {
+			if last := job.Destinations[len(job.Destinations)-1]; last.Partner == "b" {
+				job.State, last.Separation = stateRunning, "down"
+			}
+		}
+		f.restartWatch()
+		for index, expected := range [][]string{{"0/ to a b"}, {"1/ to a", "1/ to b"}, {"2/ to a"}, {"3/ to a"}} {
+			f.finishRuns(1, fmt.Sprint(index))
+			f.requireSubmissions(time.Hour, expected...)
+		}
+		f.update(func() {
+			f.endJob = nil
+			for _, job := range f.jobs {
+				job.State = stateDone
+			}
+		})
+		f.requireSubmissions(time.Hour, "2/ 3/ to b")
+	})
+}
