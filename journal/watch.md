@@ -55,3 +55,12 @@ One run of 33 MB for twelve partners, with a bound of 7.0 s, alternating on 8 co
 
 It removes the outlier and little else. The rest is the plan's solve, the pacer's ramp, the synced writes of grants and spend marks,
 and the round trips for receipts and sentinels. A run of 150 MB took 14.29 s against a bound of 14.10 s.
+
+The weeks in [the manual](../docs/performance.md#the-watch) miss the latency goal: 10 runs of 100 exceeded their bounds in directories, and 59 in
+buckets at 10 ms a request. A job of 5 MB takes 6 s in directories and 12 s in buckets at 50 ms, which suggests about 100 sequential requests.
+Those were not traced. The 99th percentile is 2.8 and 7.7 s late, which a real boot time would absorb; no week with one was run.
+
+## Outages
+
+With one partner's store down, each new job waited for it and held VMs, until the healthy partners got none. The watch now omits a partner
+that an unfinished job waits for, and keeps one job for it alone. The jobs that start before the first one reports the outage, about 20 s, still include it.
