@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -39,6 +40,8 @@ type fixture struct {
 	streamCount, reportCount, keepaliveCount atomic.Int64
 	connections                              chan net.Conn
 	closeListener                            func()
+	// nextAssignment is sent once, in the next directive.
+	nextAssignment atomic.Pointer[wire.Assignment]
 }
 
 func (f *fixture) Accept() (net.Conn, error) {
@@ -69,7 +72,7 @@ func (f *fixture) Attach(ctx context.Context, stream *connect.BidiStream[wire.Re
 		}
 	}()
 	for f.eventLoop.waitForEnd(ctx) == nil && (!isFirst || f.firstStream.waitForEnd(ctx) == nil) &&
-		stream.Send(&wire.Directive{}) == nil {
+		stream.Send(&wire.Directive{Assignment: f.nextAssignment.Swap(nil)}) == nil {
 		_ = concurrent.Sleep(ctx, 400*time.Millisecond) // The loop condition checks ctx.
 	}
 	return nil
@@ -115,6 +118,17 @@ func runFixture(t *testing.T, test func(*testing.T, *fixture)) {
 		f.reportCount.Store(0)
 		test(t, f)
 	})
+}
+
+func TestOnlyALargeAssignmentIsAnsweredBeforeTheNextHeartbeat(t *testing.T) {
+	for jobCount, expectedReportCount := range map[int]int64{10: 0, 1000: 1} {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			f.nextAssignment.Store(&wire.Assignment{EndedJobIds: slices.Repeat([]string{"job-0123456789ab"}, jobCount)})
+			time.Sleep(300 * time.Millisecond) // The next directive is due in 200 ms, and the next heartbeat in 350 ms.
+			require.Nil(t, f.nextAssignment.Load())
+			require.Equal(t, expectedReportCount, f.reportCount.Load(), "%d job IDs", jobCount)
+		})
+	}
 }
 
 func TestBusyLeaderKeepsItsStreamAndGetsReports(t *testing.T) {

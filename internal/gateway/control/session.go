@@ -212,6 +212,9 @@ func (s *Session) serveStream(leader *stream) error {
 	applier.Go(func() {
 		for directive := range directives {
 			s.config.ApplyDirective(directive)
+			if directive.HasLargeAssignment() {
+				s.RequestReport()
+			}
 		}
 	})
 	directive := leader.firstDirective

@@ -16,8 +16,6 @@ const (
 	HeartbeatInterval = 400 * time.Millisecond
 	// ClosingBytes bounds the traffic that ends a control stream after the final report.
 	ClosingBytes = 4 * units.KiB
-	// maxUnansweredBytes stops the directives to a silent gateway, so that the closing allowance covers them.
-	maxUnansweredBytes = 16 * units.KiB
 	// handshakeReplyBytes bounds a coordinator's part of a TLS handshake.
 	handshakeReplyBytes = 5 * units.KiB
 	// maxHandshakeRate bounds the handshakes per second that a gateway, which may be an untrusted relay, can abandon.
@@ -112,7 +110,7 @@ func (s *Stream) isDue(g *Gateway, job JobState) bool {
 
 // TakeDirective returns what the stream of g has not carried yet, and records it as sent. It is nil if nothing is due.
 func (s *Stream) TakeDirective(g *Gateway, job JobState) *wire.Directive {
-	isCovered := max(s.unansweredBytes, units.Bytes(g.Record.UnmeteredBytes)) < maxUnansweredBytes
+	isCovered := max(s.unansweredBytes, units.Bytes(g.Record.UnmeteredBytes)) < wire.MaxUnansweredBytes
 	if !s.isOpen || g.state == Releasing || !isCovered || !s.isDue(g, job) {
 		return nil
 	}
