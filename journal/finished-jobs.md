@@ -24,6 +24,8 @@ state rebuilds the batches from them.
 
 ## Results
 
+`bench/jobload/finished_jobs.py` measures a cluster with 50,000 finished jobs.
+
 One job's spend mark was cloned 50,000 times with new IDs, URLs and times. Clones have no events, so real details are larger, but only their file is mapped.
 Four cores of an AMD EPYC, three restarts each, and a work store in a directory.
 

@@ -45,7 +45,34 @@ Each row is one run of each size. The cores were contended, so the old build ran
 
 The 98% flatters, because the submits slowed both sizes. The run with losses halved its rate for 45 s while a full test suite used the same disk, which I suspect but did not show.
 On tmpfs, 1,000 jobs finish at 6.5 a second whether 776 or 102 are queued, against 8.1 for 200. So the remaining loss follows the number of all jobs, and not the queue.
-Two things grow with that number, and I have separated neither: the benchmark lists every job each 2 s, and each assignment names up to 1,024 ended jobs and all unfinished ones.
+
+## The loss at 1,000 jobs
+
+The suspects were the benchmark's `job list` every 2 s, and the job IDs in each assignment: up to 1,024 ended jobs and all unfinished ones.
+
+1. **The profile pointed to neither.** `storeurl.CutLocation` took 43-49% of the coordinator's CPU time, in the event loop. Each submit and each assignment compares its
+   destinations with those of all jobs, and each comparison ran regular expressions and `url.Parse`. "storeurl: compare locations without a regular expression or a URL parse"
+   halved the submit latency. I expected it to restore the rate too, and it gained nothing there.
+2. **The loss was a wait.** The cores were half idle. A job took 0.72 s from its plan to its end, no more than among 200, so the time went before the plan.
+   A build that omitted the job IDs finished 8.6 jobs a second instead of 6.1. An ID takes 19 bytes, so from about 860 jobs an assignment alone exceeds `wire.MaxUnansweredBytes`.
+   The leader then withheld the next directive until the gateway's heartbeat, 450 ms later. With "control: answer a large assignment at once", the gateway reports immediately.
+
+I rejected a higher limit, which every VM's closing allowance would have to cover, and shorter ID lists, on which the detection of stale owner records depends.
+The fix costs one report per endpoint gateway, in clusters of more than about 400 jobs.
+
+`bench/jobload/job_queue.py`, in the order of the runs, on eight exclusive cores of a busy AMD EPYC guest, with the state on tmpfs:
+
+| Build | Jobs per hour of 200 | Of 1,000 | Ratio | Submit p99 of 1,000, s | Gateways lost |
+|---|---|---|---|---|---|
+| The first change alone, under the profiler | 27,900 | 21,600 | 78% | 0.35 | 0 |
+| Both | 26,700 | 29,600 | 111% | 0.37 | 0 |
+| Neither; a timeout ended the run at 987 jobs | 24,000 | 20,400 | 85% | 0.80 | 0 |
+| Both | 23,600 | 25,300 | 108% | 0.52 | 0 |
+| Both, on a disk shared with test suites; stopped after 150 s, at 778 jobs | | 18,500 | | 0.51 | 0 |
+
+That is fewer than three alternating runs each, and the rate of 200 jobs varied by 18% with the host's load. The ratio exceeds 100% because the start, the submits and the
+polling interval weigh more in a run of 27 s. The seven lost gateways were not reproduced, so their cause is still unknown.
+A submit, an assignment and `AllocateVMs` remain linear in the number of jobs. With 700 queued, the event loop is busy for 30% of the time.
 
 ## Limits
 

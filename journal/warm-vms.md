@@ -29,6 +29,8 @@ Hourly billing and account-wide quotas turn the handover off. So does a host poo
 
 ## Results
 
+`bench/jobload/uneven_jobs.py` runs the 400 uneven jobs.
+
 `go run ./bench/manyjobs`, with jobs of 10 GB, listings and checks of 20 requests at 50 ms, and 1 s to start a process:
 
 | Jobs | Handover | Jobs per hour | Spend over invoice |
