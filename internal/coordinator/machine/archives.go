@@ -107,6 +107,9 @@ func addRestores(j *job, described *replan.Job) {
 	case isQuotingRestores(j):
 		plan := buildRestorePlan(j)
 		described.Quote.Elapsed += units.ConvertSeconds(plan.WaitSeconds)
+		// The checks are priced from this listing, and a rerun's may cost more.
+		described.Quote.UnplannedCost += units.Money(plan.CheckNanodollars).
+			Scale(quote.RerunSpendFraction * float64(plan.CheckCount))
 		for _, work := range []*replan.Work{&described.Expected, &described.Optimistic} {
 			if work.Demands = slices.Clone(work.Demands); len(work.Demands) > 0 {
 				work.Demands[0] = proto.CloneOf(work.Demands[0])

@@ -28,7 +28,7 @@ const (
 	// RerunCostFraction is one of the three margins by which a stated minimum cap exceeds the least acceptable one,
 	// because listing spend and the sampled compression ratio vary between runs.
 	RerunCostFraction  = 0.005
-	rerunSpendFraction = 0.5
+	RerunSpendFraction = 0.5
 	rerunVMTime        = 2 * time.Second
 	// overrunVMTime is the delay, beyond twice the planned time, that the cap of a job with only a floor covers.
 	overrunVMTime = 30 * time.Second
@@ -130,7 +130,7 @@ func (c *calculator) computeDelayCost(plan *solver.Plan, delay time.Duration) un
 // computeMinCap returns a cap under which a rerun of the job, or its resumption, accepts plan.
 func (c *calculator) computeMinCap(plan *solver.Plan) units.Money {
 	fraction := c.chooseReserveFraction(unplannedFraction)
-	spent := addFraction(c.Spent, rerunSpendFraction)
+	spent := addFraction(c.Spent, RerunSpendFraction)
 	delay := rerunVMTime
 	if c.IsAdmitted {
 		// A paused job rents its VMs again, and should not pause at its first retry.
