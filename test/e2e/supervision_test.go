@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/test/harness"
@@ -201,6 +202,8 @@ func TestKilledCommandReservesNoBudgetFromTheNextOne(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(source, "sample"), []byte("content"), 0o600))
 	process, _ := f.startCopy("--max-cost", "1")
 	require.NoError(t, process.Process.Kill())
+	// The command holds its locks until it has exited. Its cluster may still run then.
+	require.NoError(t, unix.Waitid(unix.P_PID, process.Process.Pid, nil, unix.WEXITED|unix.WNOWAIT, nil))
 	f.source, f.destinations = source, []string{t.TempDir()}
 	f.requireDone(f.runCopy(0, "--max-cost", "0.5"))
 	process.WaitForResult()
