@@ -125,7 +125,7 @@ func (o *globalOptions) resolveWorkStore(ctx context.Context) error {
 	if o.clusterOptions.WorkStoreURL == "" {
 		return nil
 	}
-	location, err := jobspec.ParseStoreLocation(o.clusterOptions.WorkStoreURL)
+	location, err := jobspec.ParseWorkStoreLocation(o.clusterOptions.WorkStoreURL)
 	if err != nil {
 		return err
 	}

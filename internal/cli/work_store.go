@@ -22,7 +22,7 @@ func newWorkStoreCommand(options *globalOptions) *cobra.Command {
 	isLost := command.Flags().Bool("lost", false,
 		"declare that the store was lost or restored from a backup; each unfinished job then counts its cap as spent")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		location, err := jobspec.ParseStoreLocation(arguments[0])
+		location, err := jobspec.ParseWorkStoreLocation(arguments[0])
 		if err != nil {
 			return wrapExitCode(exitUsage, err)
 		}

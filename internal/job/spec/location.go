@@ -75,6 +75,16 @@ func ParseStoreLocation(text string) (*hopcopyv1.Location, error) {
 	return resolveLocation("", text)
 }
 
+// ParseWorkStoreLocation is ParseStoreLocation for a store that is opened without the named remotes.
+func ParseWorkStoreLocation(text string) (*hopcopyv1.Location, error) {
+	location, err := ParseStoreLocation(text)
+	if err == nil && isRemoteReference(location.GetUrl()) {
+		return nil, fmt.Errorf("work store %q names a remote, expected a bucket URL or a directory such as ./%[1]s",
+			location.GetUrl())
+	}
+	return location, err
+}
+
 func resolveLocation(region, url string) (*hopcopyv1.Location, error) {
 	path, isDirectory := storeurl.GetDirectory(url)
 	if !isDirectory || isRemoteReference(url) {

@@ -80,3 +80,13 @@ func TestNameThatCannotWorkIsRefusedWithItsKind(t *testing.T) {
 	_, err := bindText(t, "https://lab.s3.amazonaws.com/run")
 	require.ErrorContains(t, err, "selects http://127.0.0.1:1")
 }
+
+func TestWorkStoreIsNoRemote(t *testing.T) {
+	t.Chdir(t.TempDir())
+	_, err := ParseWorkStoreLocation("lab:work/in")
+	require.ErrorContains(t, err, "names a remote")
+	for _, text := range []string{"./lab:work/in", "work", "s3://lab/work"} {
+		_, err := ParseWorkStoreLocation(text)
+		require.NoError(t, err, text)
+	}
+}

@@ -27,7 +27,8 @@ const (
 
 	// RerunCostFraction is one of the three margins by which a stated minimum cap exceeds the least acceptable one,
 	// because listing spend and the sampled compression ratio vary between runs.
-	RerunCostFraction  = 0.005
+	RerunCostFraction = 0.005
+	// RerunSpendFraction is the margin on what a listing has cost.
 	RerunSpendFraction = 0.5
 	rerunVMTime        = 2 * time.Second
 	// overrunVMTime is the delay, beyond twice the planned time, that the cap of a job with only a floor covers.
