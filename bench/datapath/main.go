@@ -21,6 +21,7 @@ var (
 	hasRelay    = flag.Bool("relay", false, "send through a relay")
 	latency     = flag.Duration("latency", 0, "delay of each store request")
 	streamRate  = flag.Float64("stream-rate", 0, "bytes per second of one store request; 0 is no limit")
+	isTraced    = flag.Bool("trace-requests", false, "print the start of every store request")
 	coreLists   = flag.String("cores", "",
 		"CPU lists for taskset, such as 'source=0-1 destination=2-3 store=4-11'; rclone gets those of the source")
 )

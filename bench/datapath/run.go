@@ -71,6 +71,9 @@ func (r *copyRun) buildCommand(ctx context.Context, role string, arguments ...st
 // startServer starts a process that ends with ctx.
 func (r *copyRun) startServer(ctx context.Context, role string, arguments ...string) error {
 	command := r.buildCommand(ctx, role, arguments...)
+	if role == "store" {
+		command.Stdout = os.Stdout
+	}
 	if err := command.Start(); err != nil {
 		return err
 	}
@@ -97,6 +100,7 @@ func (r *copyRun) startStore(ctx context.Context) error {
 	}, harness.IsolatingEnvironment...)
 	err := r.startServer(ctx, "store", append([]string{
 		r.storeBinary, "-latency", latency.String(), "-stream-rate", harness.FormatNumber(*streamRate),
+		fmt.Sprint("-trace-requests=", *isTraced),
 	}, addresses[:4]...)...)
 	startCtx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()

@@ -320,6 +320,9 @@ type exchange struct {
 
 func serveRequest(w http.ResponseWriter, r *http.Request, handle func(*exchange) error) {
 	x := &exchange{ResponseWriter: w, request: r, query: r.URL.Query(), kind: r.Method}
+	if tracesRequests {
+		fmt.Printf("%7.3f %s %s\n", time.Since(startTime).Seconds(), r.Method, r.URL)
+	}
 	err := handle(x)
 	if err != nil {
 		_, _ = io.Copy(io.Discard, r.Body)

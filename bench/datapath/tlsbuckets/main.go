@@ -36,6 +36,11 @@ var (
 	streamRate float64
 )
 
+var (
+	tracesRequests bool
+	startTime      = time.Now()
+)
+
 type connectionKey struct{}
 
 // A batchedConnection reads and writes many TLS records in one system call.
@@ -137,6 +142,7 @@ func main() {
 	certificatePath := flag.String("certificate", "store.pem", "file to which the self-signed certificate is written")
 	flag.DurationVar(&latency, "latency", 0, "delay of each request")
 	flag.Float64Var(&streamRate, "stream-rate", 0, "bytes per second of one request; 0 is no limit")
+	flag.BoolVar(&tracesRequests, "trace-requests", false, "print the start of every request")
 	flag.Parse()
 	if flag.NArg() != 4 {
 		log.Fatalf("%d addresses, expected those of the reports (HTTP), S3, Cloud Storage and Azure", flag.NArg())
