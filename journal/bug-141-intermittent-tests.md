@@ -13,3 +13,7 @@
 - **A crash that depended on the order of tests.** In `gateway/compare` and `job/receipt`, the shared zstd codec of record files created its channels inside a `synctest` bubble if such a test
   used it first, and every later user crashed. Both packages now use the codec once in `TestMain`.
 - **`TestEmptiedWorkStoreIsClaimedAgain`, 58 of 400 runs under load.** Its `RemoveAll` raced with the first writes of the term. It now renames the directory, and passed 400 runs.
+- **`TestExhaustedDescriptorLimitIsNamed`, once in CI.** The emulator exited with an empty log. Every second it opens the session lock to see whether its command is alive,
+  and took `EMFILE` for a free lock. So any temporary cluster at its limit could stop itself, sometimes before it had logged the cause. A failed probe now counts as a held lock.
+  A copy to two destinations stalled for 25 s with limits of 32 and 64 and in one of two runs with 128, and logged no `EMFILE` with 256, so a lower limit is refused at the start.
+  A larger job needs more, up to 20,000, so the warning from the logs stays, with a unit test.

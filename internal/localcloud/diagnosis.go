@@ -17,6 +17,8 @@ const (
 	logTailBytes = 256 << 10
 	// minFreeSpace covers the two log files that etcd preallocates.
 	minFreeSpace = 128 * units.MB
+	// minDescriptorLimit covers the emulator of a job with one VM per region. Larger jobs need more.
+	minDescriptorLimit = 256
 	// tooManyFilesText is the text of EMFILE.
 	tooManyFilesText = "too many open files"
 )
@@ -32,6 +34,16 @@ func (c Cluster) describeExits(logOffsets map[string]int64) (causes []string) {
 		}
 	}
 	return causes
+}
+
+// checkDescriptorLimit fails if the hard limit of open files, which nodes inherit, is below minDescriptorLimit.
+func checkDescriptorLimit() error {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil || limit.Max >= minDescriptorLimit {
+		return err
+	}
+	return fmt.Errorf("a local cluster needs at least %d open files; raise 'ulimit -n' from %d",
+		minDescriptorLimit, limit.Max)
 }
 
 // ListExhaustedResources describes the limits of this machine that the nodes have reached during the session.

@@ -95,9 +95,9 @@ func (c Cluster) isStopping() bool { return c.isLockHeld(stopLock) }
 
 // isAbandoned reports whether the commands that used a temporary cluster were killed before they could stop it.
 func (c Cluster) isAbandoned() bool {
-	return !c.isLockHeld(sessionLock) && !c.isLockHeld(startLock) && !c.isPersistent()
+	return !c.mayLockBeHeld(sessionLock) && !c.mayLockBeHeld(startLock) && !c.isPersistent()
 }
 
 func (c Cluster) isSuspended() bool {
-	return c.isStopping() || !c.isLockHeld(workLock) && !c.isPersistent()
+	return c.isStopping() || !c.mayLockBeHeld(workLock) && !c.isPersistent()
 }

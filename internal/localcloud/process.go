@@ -50,8 +50,19 @@ func (c Cluster) acquireLock(name string, operation int) (*os.File, error) {
 	return file, nil
 }
 
-// isLockHeld reports whether any process holds the lock.
+// isLockHeld reports whether a process is known to hold the lock.
 func (c Cluster) isLockHeld(name string) bool {
+	return errors.Is(c.probeLock(name), syscall.EWOULDBLOCK)
+}
+
+// mayLockBeHeld is also true if this process has no free file descriptor for the probe.
+func (c Cluster) mayLockBeHeld(name string) bool {
+	err := c.probeLock(name)
+	return errors.Is(err, syscall.EWOULDBLOCK) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+}
+
+// probeLock returns nil if the lock is free, and an error that wraps EWOULDBLOCK if a process holds it.
+func (c Cluster) probeLock(name string) (err error) {
 	probe := syscall.LOCK_SH
 	attemptCount := 1
 	if name == sessionLock || name == workLock {
@@ -61,13 +72,14 @@ func (c Cluster) isLockHeld(name string) bool {
 	}
 	for attempt := range attemptCount {
 		time.Sleep(time.Duration(attempt) * 50 * time.Microsecond)
-		file, err := c.acquireLock(name, probe|syscall.LOCK_NB)
+		var file *os.File
+		file, err = c.acquireLock(name, probe|syscall.LOCK_NB)
 		file.Close()
 		if !errors.Is(err, syscall.EWOULDBLOCK) {
-			return false
+			break
 		}
 	}
-	return true
+	return err
 }
 
 func (c Cluster) isPersistent() bool {

@@ -212,6 +212,9 @@ func (s *Session) needsRestart() bool {
 
 // startMissingNodes requires startLock.
 func (s *Session) startMissingNodes() error {
+	if err := checkDescriptorLimit(); err != nil {
+		return err
+	}
 	s.startTime = time.Now()
 	s.hasStartedNodes = true
 	return s.cluster.startMissingNodes(s.settings)

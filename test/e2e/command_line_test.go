@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"bufio"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/test/harness"
 )
 
@@ -49,20 +47,9 @@ func TestFullStateDiskIsNamed(t *testing.T) {
 func TestExhaustedDescriptorLimitIsNamed(t *testing.T) {
 	f := newFixture(t)
 	cli := f.cli
-	f.generateSource(40*units.MB, 20)
 	cli.Wrapper = []string{"sh", "-c", `ulimit -n 32 && exec "$@"`, "sh"}
-	command := cli.BuildCommand(f.ctx, f.buildCopyArguments("--max-cost", "1")...)
-	stderr, err := command.StderrPipe()
-	require.NoError(t, err)
-	require.NoError(t, command.Start())
-	defer func() {
-		// The command has already exited if its cluster has.
-		_ = command.Process.Kill()
-		_ = command.Wait()
-	}()
-	var output string
-	for lines := bufio.NewScanner(stderr); !strings.Contains(output, "raise 'ulimit -n' from 32"); {
-		require.True(t, lines.Scan(), "stderr does not name the limit:\n%s", output)
-		output += lines.Text() + "\n"
-	}
+	result := cli.RunCommand(f.ctx, f.buildCopyArguments("--max-cost", "1")...)
+	require.Equal(t, 1, result.ExitCode)
+	require.Contains(t, result.Stderr, "at least 256 open files; raise 'ulimit -n' from 32")
+	require.NoFileExists(t, filepath.Join(cli.StateDirectory, "logs", "emulator.log"))
 }
