@@ -84,3 +84,16 @@ For the late receipt file, readers could instead ignore the runs before the newe
 On `1fa91280`, 9,994 of these 10,000 new histories passed, in 117 s on 32 shared cores. One had the known bug of the required cost, which is fixed.
 One replaced a partner's object that had the bytes of a deleted copy and other metadata: the intent of a failed job stayed pending behind the
 tombstone of the deletion. A deletion now supersedes older intents. The other four are in `testdata/known-bugs`.
+
+## Seeds 920027 and 951439: a list names a sentinel that the source lacks
+
+The key fails, and the job treated it as a failed sentinel, so it withdrew the copy. With seed 951439 it did so even though a rule excluded the key.
+No job could publish that copy again, so this was a deletion without `--delete`.
+
+| Option | Result |
+|---|---|
+| Let the oracle accept it, and add "and no list names it" to the manual | The first answer to 920027, and a wrong one. The manual of b480bf6a promises that such a sentinel stays, and 951439 would have needed a second exception |
+| Drop the key only if no destination selects it | Fixes 951439, but not the same case at one filtered destination of two |
+| **The key is an ordinary failed key** (`Entry.IsMissing`) | Chosen. Its siblings and the sentinels above are still withheld. Its copy stays while the directory changes, as it does without a list |
+
+A listed key below an unreadable directory may exist, so it remains a sentinel.

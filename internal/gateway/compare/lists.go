@@ -21,8 +21,9 @@ var errFileListEnded = errors.New("the file list has no more keys")
 // of an entry's size, which shortens the one stage that lists the source. See journal/listing-cpu.md.
 type listedObject struct {
 	store.Object
-	failure        string
-	hasUnknownKind bool
+	failure string
+	// hasUnknownKind and isMissing are as in manifest.Entry.
+	hasUnknownKind, isMissing bool
 	// isUnlisted marks a sentinel that the file list does not name.
 	isUnlisted bool
 	digests    []keylist.Digest
@@ -45,7 +46,7 @@ func (c *Config) buildEntries(objects []listedObject, buffers pipeline.BufferPoo
 	for i := range objects {
 		entries[i].Object = objects[i].Object
 		entries[i].Decisions, decisions = decisions[:count:count], decisions[count:]
-		entries[i].ListedDigests = objects[i].digests
+		entries[i].ListedDigests, entries[i].IsMissing = objects[i].digests, objects[i].isMissing
 		if objects[i].isUnlisted {
 			clear(entries[i].Decisions)
 			entries[i].ListedDigests = nil
@@ -168,7 +169,7 @@ func (j *listJoin) addObject(ctx context.Context, object listedObject) error {
 		j.directoryKeys = j.directoryKeys[:last]
 	}
 	object.isUnlisted = j.isFileList && !isListed
-	if object.isUnlisted && !j.config.isMatchedSentinel(object.Key) {
+	if object.isUnlisted && (object.isMissing || !j.config.isMatchedSentinel(object.Key)) {
 		return nil
 	}
 	return j.emit(object)
@@ -176,8 +177,7 @@ func (j *listJoin) addObject(ctx context.Context, object listedObject) error {
 
 // skipListedKey advances past a listed key that the source's listing lacks. nextKey is the source's next key, or "".
 func (j *listJoin) skipListedKey(ctx context.Context, nextKey string) error {
-	var missing listedObject
-	missing.Key = j.cursor.Key
+	missing := listedObject{Object: store.Object{Key: j.cursor.Key}, isMissing: true}
 	if err := j.cursor.AdvanceKey(ctx); err != nil {
 		return err
 	}
@@ -201,7 +201,7 @@ func (j *listJoin) skipListedKey(ctx context.Context, nextKey string) error {
 	}
 	switch parent := &j.failedDirectory; {
 	case parent.Key != "" && strings.HasPrefix(missing.Key, parent.Key):
-		missing.failure = parent.failure
+		missing.failure, missing.isMissing = parent.failure, false
 	case strings.TrimSpace(missing.Key) != missing.Key:
 		missing.failure = "the listed key is not in the source; the spaces at its ends are part of it"
 	case j.isFileList:

@@ -86,7 +86,7 @@ func (c *Config) applyRules(batches pipeline.Stream[[]manifest.Entry]) pipeline.
 			kept := batch.entries[:0]
 			for i := range batch.entries {
 				entry := &batch.entries[i]
-				isKept := entry.IsSelected() || c.isMatchedSentinel(entry.Key)
+				isKept := entry.IsSelected() || !entry.IsMissing && c.isMatchedSentinel(entry.Key)
 				for j, rules := range c.ruleSets {
 					rules.AddVerdict(entry.Key, batch.verdicts[i*len(c.ruleSets)+j], isKept)
 				}

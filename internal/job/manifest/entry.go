@@ -41,6 +41,8 @@ type Entry struct {
 	HasReceiptChecksum bool
 	// HasUnknownKind means that the lookup of a failed key has failed, so it may be a directory. It is not stored.
 	HasUnknownKind bool
+	// IsMissing means that the key fails because a list names it and the source lacks it. It is not stored.
+	IsMissing bool
 	// KeptDepth is as in store.Deletion. If the source has an empty directory at that depth, the entry has its ModTime.
 	KeptDepth uint16
 	// Offset and Length select the bytes to send: all for RoleWhole, whole parts for RoleRange,

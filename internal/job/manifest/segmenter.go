@@ -127,7 +127,8 @@ func (s *Segmenter) RestoreCheckpoint(checkpoint *wire.ListCheckpoint) error {
 // An entry with RoleAbsent may precede the object of the same key. No checkpoint separates the two, because a listing
 // resumes after the checkpoint's key.
 func (s *Segmenter) AddEntry(entry Entry, isSentinel bool) error {
-	isSentinel = isSentinel &&
+	// No job could publish a missing sentinel again, so its copy is not withdrawn.
+	isSentinel = isSentinel && !entry.IsMissing &&
 		(entry.Role != RoleAbsent || entry.GetMask(decision.Delete)|entry.GetMask(decision.Withdraw) != 0)
 	isResumable := entry.Key != s.lastKey
 	// A segment without a checkpoint needs a successor, which a sentinel that no destination selects does not start.

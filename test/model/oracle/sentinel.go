@@ -46,18 +46,9 @@ func (t *target) hasUnsettledDirectory() bool {
 
 // isWithdrawable reports whether the job removes the existing sentinel t before it changes its directory.
 func (t *target) isWithdrawable() certainty {
-	switch {
-	case t.hasSourceVersion(func(*Object) bool { return true }):
-		return t.isWithdrawableCopy()
-	case len(t.job.ListedKeys) > 0 && t.isSelected():
-		// A key of the file list is failed, and not removed, if the source lacks it.
-		return min(maybe, t.isWithdrawableCopy())
+	if !t.hasSourceVersion(func(*Object) bool { return true }) {
+		return no
 	}
-	return no
-}
-
-// isWithdrawableCopy reports whether the provenance of the existing sentinel t lets the job remove it.
-func (t *target) isWithdrawableCopy() certainty {
 	copied := t.copy.object
 	if copied.IsCorrupt {
 		return maybe
