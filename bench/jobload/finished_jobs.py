@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Usage: finished_jobs.py BINARY [JOB_COUNT=50000]
 
-Clones the spend mark of one job with new IDs, request IDs, URLs and times, and compares the cluster with an empty one.
+Clones the spend limit record of one job with new IDs, request IDs, URLs and times, and compares the cluster with an empty one.
 """
 
 import glob

@@ -119,7 +119,7 @@ func (o *globalOptions) checkStoresWithinCap(command *cobra.Command, spec *hopco
 			network, _, err = o.loadClusterProfile(command)
 		}
 		if err == nil { // Otherwise the submit reports the error.
-			coversChecks = prepayment.Pricer{Terms: funding.NewTerms(network, 0)}.PriceSubmission(spec).Cost <= maxCost
+			coversChecks = prepayment.Pricer{Pricing: funding.NewRentalPricing(network, 0)}.PriceSubmission(spec).Cost <= maxCost
 		}
 	}
 	isChecked := func(location *hopcopyv1.Location) bool {

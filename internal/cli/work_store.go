@@ -39,5 +39,5 @@ func newWorkStoreCommand(options *globalOptions) *cobra.Command {
 			}
 		})
 	}
-	return newGroupCommand("work-store", "Manage the store that holds manifests and spend marks", command)
+	return newGroupCommand("work-store", "Manage the store that holds manifests and spend limit records", command)
 }

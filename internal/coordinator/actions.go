@@ -16,8 +16,9 @@ import (
 const (
 	actionTimeout = 45 * time.Second
 	pollInterval  = 200 * time.Millisecond
-	// markStallTimeout is the duration from which the write of a spend mark counts as a fault of the work store.
-	markStallTimeout = time.Second
+	// limitRecordStallTimeout is the duration from which the write of a spend limit record counts as a fault of the work
+	// store.
+	limitRecordStallTimeout = time.Second
 )
 
 // startActions starts the slow work of a committed output outside the event loop.
@@ -28,8 +29,12 @@ func (l *leader) startActions(output machine.Output) {
 			l.postEvent(func() { l.machine.HandlePlanResult(result) })
 		})
 	}
-	for _, mark := range output.Marks {
-		l.startAction("write spend mark", mark.Job.Id, func(ctx context.Context) error { return l.writeSpendMark(ctx, mark) })
+	for _, limitRecord := range output.LimitRecords {
+		l.startAction(
+			"write spend limit record",
+			limitRecord.Job.Id,
+			func(ctx context.Context) error { return l.writeSpendLimitRecord(ctx, limitRecord) },
+		)
 	}
 	providerTimeout := machine.ProviderCallTimeout
 	if l.config.Machine.Rental.IsLeaseFinal {
@@ -91,40 +96,44 @@ func (l *leader) postOnSuccess(err error, event func()) error {
 	return err
 }
 
-func (l *leader) writeSpendMark(ctx context.Context, mark *wire.Mark) error {
-	ctx = withMarkAllowance(ctx)
-	previous, _ := l.soleMarkNames.LoadAndDelete(mark.Job.Id)
+func (l *leader) writeSpendLimitRecord(ctx context.Context, limitRecord *wire.SpendLimitRecord) error {
+	ctx = withLimitRecordAllowance(ctx)
+	previous, _ := l.soleLimitRecordNames.LoadAndDelete(limitRecord.Job.Id)
 	previousName, _ := previous.(string)
-	writeErr := l.writeConfirmedMark(ctx, mark)
-	l.postEvent(func() { l.machine.HandleMarkResult(mark, writeErr) })
+	writeErr := l.writeConfirmedLimitRecord(ctx, limitRecord)
+	l.postEvent(func() { l.machine.HandleLimitRecordResult(limitRecord, writeErr) })
 	if writeErr != nil {
 		return writeErr
 	}
-	err := l.deleteEarlierMarks(ctx, mark, previousName)
+	err := l.deleteEarlierLimitRecords(ctx, limitRecord, previousName)
 	if errors.Is(err, errNotPrepaid) {
-		return nil // The next mark continues the deletion.
+		return nil // The next limit record continues the deletion.
 	}
 	return err
 }
 
-// deleteEarlierMarks saves a listing if previousName, from l.soleMarkNames, is not empty. It always lists
-// for a job that has ended, because a delayed request may have written a deleted mark again.
-func (l *leader) deleteEarlierMarks(ctx context.Context, mark *wire.Mark, previousName string) (err error) {
-	name, hasEnded := formatMarkName(mark), mark.Job.State.IsTerminal()
+// deleteEarlierLimitRecords saves a listing if previousName, from l.soleLimitRecordNames, is not empty. It always lists
+// for a job that has ended, because a delayed request may have written a deleted limit record again.
+func (l *leader) deleteEarlierLimitRecords(
+	ctx context.Context,
+	limitRecord *wire.SpendLimitRecord,
+	previousName string,
+) (err error) {
+	name, hasEnded := formatLimitRecordName(limitRecord), limitRecord.Job.State.IsTerminal()
 	if previousName != "" && previousName < name && !hasEnded {
 		err = l.work.DeleteMetadata(ctx, previousName)
 	} else {
-		err = l.work.deleteMarksBefore(ctx, mark)
+		err = l.work.deleteLimitRecordsBefore(ctx, limitRecord)
 	}
 	if err == nil && !hasEnded {
-		l.soleMarkNames.Store(mark.Job.Id, name)
+		l.soleLimitRecordNames.Store(limitRecord.Job.Id, name)
 	}
 	return err
 }
 
-func (l *leader) writeConfirmedMark(ctx context.Context, mark *wire.Mark) error {
-	defer time.AfterFunc(markStallTimeout, l.recordWorkStoreFault).Stop()
-	err := l.work.writeMark(ctx, mark)
+func (l *leader) writeConfirmedLimitRecord(ctx context.Context, limitRecord *wire.SpendLimitRecord) error {
+	defer time.AfterFunc(limitRecordStallTimeout, l.recordWorkStoreFault).Stop()
+	err := l.work.writeLimitRecord(ctx, limitRecord)
 	if err == nil {
 		err = l.claim.confirmClaim(ctx)
 	}

@@ -26,21 +26,24 @@ func TestWritesOfOneJobShareACommit(t *testing.T) {
 	require.Equal(t, [][]replicated.Write{{firstJob, firstProgress}, {secondJob}, {thirdJob}}, splitWrites(writes, 1))
 }
 
-func TestFinishedJobsThatExceedOneCommitAreRebuiltWithoutNewMarks(t *testing.T) {
+func TestFinishedJobsThatExceedOneCommitAreRebuiltWithoutNewLimitRecords(t *testing.T) {
 	const jobCount, sourceURLBytes = 1000, 2 * maxCommitBytes / 1000
 	f := newFixture(t)
 	f.config.Machine.FinishedBatchSize = jobCount
 	l, err := startLeader(t.Context(), f.config, f.term)
 	require.NoError(t, err)
 	defer l.shutDown()
-	var marks []*wire.Mark
+	var limitRecords []*wire.SpendLimitRecord
 	for index := range jobCount {
-		marks = append(marks, &wire.Mark{Sequence: 1, Outcome: hopcopyv1.JobState_JOB_STATE_DONE, Job: &hopcopyv1.Job{
-			Id: fmt.Sprint("job-", index), State: hopcopyv1.JobState_JOB_STATE_DONE, SubmitTime: timestamppb.Now(),
-			Spec: &hopcopyv1.JobSpec{Source: &hopcopyv1.Location{Url: strings.Repeat("x", sourceURLBytes)}},
-		}})
+		limitRecords = append(
+			limitRecords,
+			&wire.SpendLimitRecord{Sequence: 1, Outcome: hopcopyv1.JobState_JOB_STATE_DONE, Job: &hopcopyv1.Job{
+				Id: fmt.Sprint("job-", index), State: hopcopyv1.JobState_JOB_STATE_DONE, SubmitTime: timestamppb.Now(),
+				Spec: &hopcopyv1.JobSpec{Source: &hopcopyv1.Location{Url: strings.Repeat("x", sourceURLBytes)}},
+			}},
+		)
 	}
-	l.machine.FinishRestore(marks)
+	l.machine.FinishRestore(limitRecords)
 	require.NoError(t, l.commitEvents(l.handleTick))
 	require.Len(t, l.status.listJobs().Snapshots, jobCount)
 
@@ -48,7 +51,7 @@ func TestFinishedJobsThatExceedOneCommitAreRebuiltWithoutNewMarks(t *testing.T) 
 		config := f.config.Machine
 		config.FinishedBatchSize = batchSize
 		rebuilt := machine.New(config, [32]byte{}, time.Now())
-		rebuilt.FinishRestore(marks)
-		require.Empty(t, rebuilt.Flush().Marks, "FinishedBatchSize is %d", batchSize)
+		rebuilt.FinishRestore(limitRecords)
+		require.Empty(t, rebuilt.Flush().LimitRecords, "FinishedBatchSize is %d", batchSize)
 	}
 }

@@ -157,7 +157,7 @@ func TestFailedCommitReleasesNothingAndEndsTheTerm(t *testing.T) {
 	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
 	require.ErrorIs(t, endTerm(), errDeposed)
 	require.Empty(t, f.launches)
-	require.NoDirExists(t, filepath.Join(f.config.Machine.WorkStoreURL, store.MetadataDirectory, markDirectory))
+	require.NoDirExists(t, filepath.Join(f.config.Machine.WorkStoreURL, store.MetadataDirectory, limitRecordDirectory))
 }
 
 func TestLaunchHasItsOwnCredentialsAndListsTheLeaderFirst(t *testing.T) {
@@ -220,33 +220,33 @@ func TestPausedJobSurvivesANewTermAndWipedState(t *testing.T) {
 	require.Equal(t, submitted.Msg.Id, attached.Msg.Id)
 }
 
-func lookupNoMark(string, uint64) *wire.Mark { return nil }
+func lookupNoLimitRecord(string, uint64) *wire.SpendLimitRecord { return nil }
 
-func TestDelayedMarkDoesNotReplaceANewerOne(t *testing.T) {
+func TestDelayedLimitRecordDoesNotReplaceANewerOne(t *testing.T) {
 	ctx := t.Context()
 	work, err := openWorkStore(ctx, t.TempDir())
 	require.NoError(t, err)
 	defer work.Close()
 	for _, sequence := range []uint64{9, 16, 15} {
-		mark := &wire.Mark{
+		limitRecord := &wire.SpendLimitRecord{
 			Sequence: sequence, Job: &hopcopyv1.Job{Id: "job-1", Spec: &hopcopyv1.JobSpec{Source: &hopcopyv1.Location{}}},
 		}
-		require.NoError(t, work.writeMark(ctx, mark))
-		require.NoError(t, work.deleteMarksBefore(ctx, mark))
+		require.NoError(t, work.writeLimitRecord(ctx, limitRecord))
+		require.NoError(t, work.deleteLimitRecordsBefore(ctx, limitRecord))
 	}
-	marks, err := work.readMarks(ctx, lookupNoMark)
+	limitRecords, err := work.readLimitRecords(ctx, lookupNoLimitRecord)
 	require.NoError(t, err)
-	require.Len(t, marks, 1)
-	require.EqualValues(t, 16, marks[0].Sequence)
+	require.Len(t, limitRecords, 1)
+	require.EqualValues(t, 16, limitRecords[0].Sequence)
 
 	require.NoError(t, work.WriteMetadata(ctx, manifest.FormatPassDirectory("job-1", 1)+"/segment", nil))
 	require.NoError(t, work.deleteManifests(ctx, "job-1"))
-	require.NoError(t, work.deleteMarks(ctx, "job-1"))
-	require.Empty(t, maps.Collect(work.ListMetadata(ctx, markDirectory)))
+	require.NoError(t, work.deleteLimitRecords(ctx, "job-1"))
+	require.Empty(t, maps.Collect(work.ListMetadata(ctx, limitRecordDirectory)))
 	require.Empty(t, maps.Collect(work.ListMetadata(ctx, manifest.FormatJobDirectory("job-1"))))
 }
 
-func TestUndecodableMarkDoesNotPreventATerm(t *testing.T) {
+func TestUndecodableLimitRecordDoesNotPreventATerm(t *testing.T) {
 	for name, test := range map[string]struct {
 		sequenceOffset uint64
 		expectedSpend  units.Money
@@ -265,11 +265,11 @@ func TestUndecodableMarkDoesNotPreventATerm(t *testing.T) {
 			work, err := openWorkStore(ctx, f.config.Machine.WorkStoreURL)
 			require.NoError(t, err)
 			defer work.Close()
-			marks, err := work.readMarks(ctx, lookupNoMark)
+			limitRecords, err := work.readLimitRecords(ctx, lookupNoLimitRecord)
 			require.NoError(t, err)
-			marks[0].Sequence += test.sequenceOffset
+			limitRecords[0].Sequence += test.sequenceOffset
 			for _, name := range []string{
-				formatMarkName(marks[0]), formatMarkName(marks[0]) + "~", "marks/.DS_Store", "marks/job-unknown/0000000000000001",
+				formatLimitRecordName(limitRecords[0]), formatLimitRecordName(limitRecords[0]) + "~", "marks/.DS_Store", "marks/job-unknown/0000000000000001",
 			} {
 				require.NoError(t, work.WriteMetadata(ctx, name, nil))
 			}

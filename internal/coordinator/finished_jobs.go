@@ -14,17 +14,18 @@ import (
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// readUnbatchedMarks returns the marks that FinishRestore needs. In a directory it opens none of a batched job's
-// directories. A bucket lists a thousand marks per request, which is faster than one request for each other job.
-func (l *leader) readUnbatchedMarks() ([]*wire.Mark, error) {
+// readUnbatchedLimitRecords returns the limit records that FinishRestore needs. In a directory it opens none of a
+// batched job's directories. A bucket lists a thousand limit records per request, which is faster than one request for
+// each other job.
+func (l *leader) readUnbatchedLimitRecords() ([]*wire.SpendLimitRecord, error) {
 	if _, isDirectory := storeurl.GetDirectory(l.config.Machine.WorkStoreURL); !isDirectory || !l.machine.HasBatches() {
-		return l.work.readMarks(l.ctx, l.machine.LookupFinalMark)
+		return l.work.readLimitRecords(l.ctx, l.machine.LookupFinalLimitRecord)
 	}
-	directories, err := l.work.listMarkDirectories(l.ctx, l.machine.IsRestoredInBatch)
+	directories, err := l.work.listLimitRecordDirectories(l.ctx, l.machine.IsRestoredInBatch)
 	if err != nil {
 		return nil, err
 	}
-	return l.work.readMarksIn(l.ctx, directories, l.machine.LookupFinalMark)
+	return l.work.readLimitRecordsIn(l.ctx, directories, l.machine.LookupFinalLimitRecord)
 }
 
 // A batchReader reads the statuses of the jobs in one finished.Table from the replicated state.

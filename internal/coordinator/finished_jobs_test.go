@@ -17,8 +17,8 @@ import (
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// startWithFinishedJobs returns a coordinator that has rebuilt job-00 to job-19 from marks, and the statuses that one
-// without batches publishes. Every fifth is a link probe.
+// startWithFinishedJobs returns a coordinator that has rebuilt job-00 to job-19 from limit records, and the statuses
+// that one without batches publishes. Every fifth is a link probe.
 func startWithFinishedJobs(t *testing.T) (f *fixture, statuses []*hopcopyv1.Job) {
 	f = newFixture(t)
 	f.config.Machine.FinishedBatchSize = 3
@@ -26,7 +26,7 @@ func startWithFinishedJobs(t *testing.T) (f *fixture, statuses []*hopcopyv1.Job)
 	require.NoError(t, err)
 	t.Cleanup(l.shutDown)
 	f.leader.Store(l)
-	var marks []*wire.Mark
+	var limitRecords []*wire.SpendLimitRecord
 	for index := range 20 {
 		job := &hopcopyv1.Job{
 			Id: fmt.Sprintf("job-%02d", index), State: hopcopyv1.JobState_JOB_STATE_DONE,
@@ -38,19 +38,22 @@ func startWithFinishedJobs(t *testing.T) (f *fixture, statuses []*hopcopyv1.Job)
 		if index%5 == 0 {
 			job.Spec.Probe = &hopcopyv1.LinkProbe{}
 		}
-		marks = append(marks, &wire.Mark{Sequence: 1, Amount: int64(index), Outcome: job.State, Job: job})
+		limitRecords = append(
+			limitRecords,
+			&wire.SpendLimitRecord{Sequence: 1, Amount: int64(index), Outcome: job.State, Job: job},
+		)
 	}
 	now := time.Now()
 	config := f.config.Machine
-	config.FinishedBatchSize = len(marks)
+	config.FinishedBatchSize = len(limitRecords)
 	unbatched := machine.New(config, [32]byte{}, now)
-	unbatched.FinishRestore(marks)
+	unbatched.FinishRestore(limitRecords)
 	for _, snapshot := range unbatched.Flush().Snapshots {
 		statuses = append(statuses, snapshot.Job)
 	}
-	require.Len(t, statuses, len(marks))
+	require.Len(t, statuses, len(limitRecords))
 	l.machine = machine.New(f.config.Machine, [32]byte{}, now)
-	l.machine.FinishRestore(marks)
+	l.machine.FinishRestore(limitRecords)
 	require.NoError(t, l.commitEvents(l.handleTick))
 	require.Len(t, l.status.listJobs().Snapshots, 5)
 	return f, statuses
@@ -97,21 +100,21 @@ func TestPagesMergeTheMachinesJobsWithTheBatches(t *testing.T) {
 	}
 }
 
-func TestNewLeaderReadsOnlyTheMarksOfJobsThatNoBatchHas(t *testing.T) {
+func TestNewLeaderReadsOnlyTheLimitRecordsOfJobsThatNoBatchHas(t *testing.T) {
 	f, statuses := startWithFinishedJobs(t)
 	unknown := proto.CloneOf(statuses[1])
 	unknown.Id = "job-20"
 	for _, job := range append(statuses, unknown) {
-		require.NoError(t, f.leader.Load().work.writeMark(t.Context(), &wire.Mark{Sequence: 1, Job: job}))
+		require.NoError(t, f.leader.Load().work.writeLimitRecord(t.Context(), &wire.SpendLimitRecord{Sequence: 1, Job: job}))
 	}
 	l := f.leader.Load()
 	l.machine = machine.New(f.config.Machine, [32]byte{}, time.Now())
 	require.NoError(t, f.term.LoadState(t.Context(), storage.KeyPrefix, l.machine.RestoreRecord))
-	marks, err := l.readUnbatchedMarks()
+	limitRecords, err := l.readUnbatchedLimitRecords()
 	require.NoError(t, err)
 	var ids []string
-	for _, mark := range marks {
-		ids = append(ids, mark.Job.Id)
+	for _, limitRecord := range limitRecords {
+		ids = append(ids, limitRecord.Job.Id)
 	}
 	require.Equal(t, []string{"job-15", "job-16", "job-17", "job-18", "job-19", "job-20"}, ids)
 }

@@ -22,19 +22,20 @@ import (
 // It excludes the destinations' filters, which have their own limit and allowance.
 const maxSubmitBytes = 16 << 10
 
-// maxResumeRequestIDBytes bounds the request ID of a resume, which is stored in the job record and in each spend mark.
+// maxResumeRequestIDBytes bounds the request ID of a resume, which is stored in the job record and in each spend limit
+// record.
 const maxResumeRequestIDBytes = 128
 
 // resubmitInterval bounds one wait for a job that is ending, because that job may instead start another pass.
 const resubmitInterval = time.Second
 
-// commandMarkTimeout bounds the wait for the spend mark that records a command.
-const commandMarkTimeout = 10 * time.Second
+// commandLimitRecordTimeout bounds the wait for the spend limit record that records a command.
+const commandLimitRecordTimeout = 10 * time.Second
 
 // jobEndTimeout bounds the wait for a job to end before a command that came too late fails.
 const jobEndTimeout = 30 * time.Second
 
-var errMarkPending = errors.New("the spend mark is still being written")
+var errLimitRecordPending = errors.New("the spend limit record is still being written")
 
 type jobResponse = connect.Response[hopcopyv1.Job]
 
@@ -148,27 +149,28 @@ func (c *Coordinator) runCommand(
 	case err != nil:
 		return nil, err
 	}
-	if err := l.waitForCommandMark(ctx, jobID, commandMarkTimeout); err != nil {
+	if err := l.waitForCommandLimitRecord(ctx, jobID, commandLimitRecordTimeout); err != nil {
 		return nil, err
 	}
 	return c.GetJob(ctx, connect.NewRequest(&hopcopyv1.GetJobRequest{Id: jobID}))
 }
 
-// waitForCommandMark fails unless a durable spend mark records the job's committed commands within timeout.
-func (l *leader) waitForCommandMark(ctx context.Context, jobID string, timeout time.Duration) error {
+// waitForCommandLimitRecord fails unless a durable spend limit record records the job's committed commands within
+// timeout.
+func (l *leader) waitForCommandLimitRecord(ctx context.Context, jobID string, timeout time.Duration) error {
 	count := l.status.getSnapshot(jobID).Commands.Count
 	var commands machine.CommandStatus
 	err := l.waitForStatus(ctx, timeout, func(hasTimedOut bool) bool {
 		commands = l.status.getSnapshot(jobID).Commands
-		return hasTimedOut || commands.MarkedCount >= count
+		return hasTimedOut || commands.RecordedCount >= count
 	})
-	if err != nil || commands.MarkedCount >= count {
+	if err != nil || commands.RecordedCount >= count {
 		return err
 	}
 	aborted := connect.NewError(connect.CodeAborted, fmt.Errorf(
 		"the command is applied to job %s, but a loss of coordinator state would undo it, "+
 			"because the work store has not recorded it within %v: %w; repeat the command",
-		jobID, timeout, cmp.Or(commands.MarkFailure, errMarkPending)))
+		jobID, timeout, cmp.Or(commands.LimitRecordFailure, errLimitRecordPending)))
 	if detail, err := connect.NewErrorDetail(l.status.getSnapshot(jobID).Job); err == nil {
 		aborted.AddDetail(detail)
 	}

@@ -24,7 +24,7 @@ func TestCancelFailsUntilTheWorkStoreRecordsIt(t *testing.T) {
 		synctest.Wait()
 
 		// A regular file in place of the directory fails each write, also for root.
-		directory := filepath.Join(f.config.Machine.WorkStoreURL, store.MetadataDirectory, markDirectory)
+		directory := filepath.Join(f.config.Machine.WorkStoreURL, store.MetadataDirectory, limitRecordDirectory)
 		require.NoError(t, os.Rename(directory, directory+".saved"))
 		require.NoError(t, os.WriteFile(directory, nil, 0o600))
 		request := connect.NewRequest(&hopcopyv1.JobReference{Id: job.Msg.Id})

@@ -36,8 +36,9 @@ type leader struct {
 	workers sync.WaitGroup
 	// lastWorkStoreFault is in Unix nanoseconds.
 	lastWorkStoreFault atomic.Int64
-	// soleMarkNames maps a job ID to the name of a mark, if all earlier marks of that job have been deleted.
-	soleMarkNames sync.Map
+	// soleLimitRecordNames maps a job ID to the name of a limit record, if all earlier limit records of that job have been
+	// deleted.
+	soleLimitRecordNames sync.Map
 
 	machine      *machine.Machine
 	streams      map[uint64]*controlStream
@@ -78,7 +79,7 @@ func startLeader(ctx context.Context, config Config, term replicated.Term) (*lea
 	return l, nil
 }
 
-// claimWorkStore lets a term without write access serve requests. None of its spend marks is then confirmed.
+// claimWorkStore lets a term without write access serve requests. None of its spend limit records is then confirmed.
 func (l *leader) claimWorkStore() error {
 	l.claim = &workStoreClaim{work: l.work, term: l.term, clusterID: l.config.Authority.DeriveClusterID()}
 	if err := l.claim.chooseSequence(l.ctx); err != nil {
@@ -101,16 +102,16 @@ func (l *leader) loadMachine() error {
 	if err := l.term.LoadState(l.ctx, storage.KeyPrefix, l.machine.RestoreRecord); err != nil {
 		return fmt.Errorf("load the replicated state: %w", err)
 	}
-	marks, err := l.readUnbatchedMarks()
+	limitRecords, err := l.readUnbatchedLimitRecords()
 	if err != nil {
-		return fmt.Errorf("read the spend marks in the work store: %w", err)
+		return fmt.Errorf("read the spend limit records in the work store: %w", err)
 	}
 	if adopter, ok := l.config.Provisioner.(provision.GatewayAdopter); ok {
 		for gatewayID, region := range l.machine.IterateGatewayRegions {
 			adopter.AdoptGateway(gatewayID, region)
 		}
 	}
-	l.machine.FinishRestore(marks)
+	l.machine.FinishRestore(limitRecords)
 	return nil
 }
 

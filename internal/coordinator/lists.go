@@ -33,7 +33,7 @@ func (c *Coordinator) UploadListPiece(ctx context.Context, request *connect.Requ
 func (l *leader) deleteJobFiles(ctx context.Context, collection machine.Collection) error {
 	jobID := collection.JobID
 	if collection.IsFinal {
-		return l.work.deleteMarks(ctx, jobID)
+		return l.work.deleteLimitRecords(ctx, jobID)
 	}
 	spec := l.status.getSnapshot(jobID).Job.GetSpec()
 	jobs := l.status.listJobs()

@@ -24,19 +24,19 @@ import (
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// markDirectory holds JOB_ID/SEQUENCE files. Each mark has its own name, so that a deposed leader's
-// delayed write cannot replace a newer mark.
-const markDirectory = identity.MarkDirectory
+// limitRecordDirectory holds JOB_ID/SEQUENCE files. Each limit record has its own name, so that a deposed leader's
+// delayed write cannot replace a newer limit record.
+const limitRecordDirectory = identity.LimitRecordDirectory
 
 const (
 	// probeDirectory holds an empty file for each coordinator that has tested its write access.
-	probeDirectory      = "probes"
-	markReadConcurrency = 32
+	probeDirectory             = "probes"
+	limitRecordReadConcurrency = 32
 )
 
-var markNamePattern = regexp.MustCompile(`^` + markDirectory + `/[^/]+/[0-9a-f]{16}$`)
+var limitRecordNamePattern = regexp.MustCompile(`^` + limitRecordDirectory + `/[^/]+/[0-9a-f]{16}$`)
 
-// workStore holds the jobs' manifests and spend marks.
+// workStore holds the jobs' manifests and spend limit records.
 type workStore struct{ store.Store }
 
 func openWorkStore(ctx context.Context, url string) (workStore, error) {
@@ -55,18 +55,19 @@ func ResolveWorkStoreService(ctx context.Context, url string) (string, error) {
 	return strings.TrimSpace(strings.TrimSuffix(binding.Endpoint, "/") + " " + binding.Account), err
 }
 
-var errNotPrepaid = errors.New("the spend mark's prepaid requests are exhausted")
+var errNotPrepaid = errors.New("the spend limit record's prepaid requests are exhausted")
 
 // A requestAllowance holds the remaining prepaid requests. A count is negative after a refusal.
 type requestAllowance struct{ writeCount, readCount atomic.Int64 }
 
 type requestAllowanceKey struct{}
 
-// withMarkAllowance limits the bucket requests under the resulting context to those that a job prepays for one mark.
-func withMarkAllowance(ctx context.Context) context.Context {
+// withLimitRecordAllowance limits the bucket requests under the resulting context to those that a job prepays for one
+// limit record.
+func withLimitRecordAllowance(ctx context.Context) context.Context {
 	allowance := &requestAllowance{}
-	allowance.writeCount.Store(prepayment.MarkWriteCount)
-	allowance.readCount.Store(prepayment.MarkReadCount)
+	allowance.writeCount.Store(prepayment.LimitRecordWriteCount)
+	allowance.readCount.Store(prepayment.LimitRecordReadCount)
 	return context.WithValue(ctx, requestAllowanceKey{}, allowance)
 }
 
@@ -80,17 +81,17 @@ func admitPrepaidUsage(ctx context.Context, usage store.Usage) error {
 	return nil
 }
 
-func formatMarkName(mark *wire.Mark) string {
-	return fmt.Sprintf("%s/%s/%016x", markDirectory, mark.Job.Id, mark.Sequence)
+func formatLimitRecordName(limitRecord *wire.SpendLimitRecord) string {
+	return fmt.Sprintf("%s/%s/%016x", limitRecordDirectory, limitRecord.Job.Id, limitRecord.Sequence)
 }
 
-func (w workStore) writeMark(ctx context.Context, mark *wire.Mark) error {
-	return w.WriteMetadata(ctx, formatMarkName(mark),
-		storage.EncodeRecord(&wire.Record{Kind: &wire.Record_Mark{Mark: mark}}))
+func (w workStore) writeLimitRecord(ctx context.Context, limitRecord *wire.SpendLimitRecord) error {
+	return w.WriteMetadata(ctx, formatLimitRecordName(limitRecord),
+		storage.EncodeRecord(&wire.Record{Kind: &wire.Record_LimitRecord{LimitRecord: limitRecord}}))
 }
 
-func (w workStore) deleteMarksBefore(ctx context.Context, mark *wire.Mark) error {
-	newest := formatMarkName(mark)
+func (w workStore) deleteLimitRecordsBefore(ctx context.Context, limitRecord *wire.SpendLimitRecord) error {
+	newest := formatLimitRecordName(limitRecord)
 	for name, err := range w.ListMetadata(ctx, path.Dir(newest)) {
 		if err == nil && name < newest {
 			err = w.DeleteMetadata(ctx, name)
@@ -102,61 +103,78 @@ func (w workStore) deleteMarksBefore(ctx context.Context, mark *wire.Mark) error
 	return nil
 }
 
-// listMarkDirectories returns the directory of each job's marks, without those for which isExcluded holds.
-func (w workStore) listMarkDirectories(ctx context.Context, isExcluded func(jobID string) bool) ([]string, error) {
+// listLimitRecordDirectories returns the directory of each job's limit records, without those for which isExcluded
+// holds.
+func (w workStore) listLimitRecordDirectories(
+	ctx context.Context,
+	isExcluded func(jobID string) bool,
+) ([]string, error) {
 	var directories []string
-	err := store.VisitChildren(ctx, w.Store, path.Join(store.MetadataDirectory, markDirectory)+"/", func(key string) {
-		if jobID := path.Base(key); strings.HasSuffix(key, "/") && !isExcluded(jobID) {
-			directories = append(directories, path.Join(markDirectory, jobID))
-		}
-	})
+	err := store.VisitChildren(
+		ctx,
+		w.Store,
+		path.Join(store.MetadataDirectory, limitRecordDirectory)+"/",
+		func(key string) {
+			if jobID := path.Base(key); strings.HasSuffix(key, "/") && !isExcluded(jobID) {
+				directories = append(directories, path.Join(limitRecordDirectory, jobID))
+			}
+		},
+	)
 	return directories, err
 }
 
-// readMarks returns the newest mark of each job. It ignores files of other programs,
-// and reads only the marks for which lookupKnownMark returns nil.
-func (w workStore) readMarks(
-	ctx context.Context, lookupKnownMark func(jobID string, sequence uint64) *wire.Mark,
-) ([]*wire.Mark, error) {
-	return w.readMarksIn(ctx, []string{markDirectory}, lookupKnownMark)
+// readLimitRecords returns the newest limit record of each job. It ignores files of other programs,
+// and reads only the limit records for which lookupKnownLimitRecord returns nil.
+func (w workStore) readLimitRecords(
+	ctx context.Context, lookupKnownLimitRecord func(jobID string, sequence uint64) *wire.SpendLimitRecord,
+) ([]*wire.SpendLimitRecord, error) {
+	return w.readLimitRecordsIn(ctx, []string{limitRecordDirectory}, lookupKnownLimitRecord)
 }
 
-// readMarksIn is readMarks for the marks below directories.
-func (w workStore) readMarksIn(
-	ctx context.Context, directories []string, lookupKnownMark func(jobID string, sequence uint64) *wire.Mark,
-) ([]*wire.Mark, error) {
+// readLimitRecordsIn is readLimitRecords for the limit records below directories.
+func (w workStore) readLimitRecordsIn(
+	ctx context.Context,
+	directories []string,
+	lookupKnownLimitRecord func(jobID string, sequence uint64) *wire.SpendLimitRecord,
+) ([]*wire.SpendLimitRecord, error) {
 	newestNames := map[string]string{}
 	for _, directory := range directories {
 		for name, err := range w.ListMetadata(ctx, directory) {
 			if err != nil {
 				return nil, err
 			}
-			if markNamePattern.MatchString(name) {
+			if limitRecordNamePattern.MatchString(name) {
 				newestNames[path.Dir(name)] = name
 			}
 		}
 	}
 	names := slices.Sorted(maps.Values(newestNames))
-	marks := make([]*wire.Mark, len(names))
-	return marks, pipeline.VisitIndexes(ctx, len(names), markReadConcurrency, func(ctx context.Context, index int) error {
-		named := parseMarkName(names[index])
-		var err error
-		marks[index] = lookupKnownMark(named.Job.Id, named.Sequence)
-		if marks[index] == nil {
-			marks[index], err = w.readMark(ctx, names[index])
-		}
-		return err
-	})
+	limitRecords := make([]*wire.SpendLimitRecord, len(names))
+	return limitRecords, pipeline.VisitIndexes(
+		ctx,
+		len(names),
+		limitRecordReadConcurrency,
+		func(ctx context.Context, index int) error {
+			named := parseLimitRecordName(names[index])
+			var err error
+			limitRecords[index] = lookupKnownLimitRecord(named.Job.Id, named.Sequence)
+			if limitRecords[index] == nil {
+				limitRecords[index], err = w.readLimitRecord(ctx, names[index])
+			}
+			return err
+		},
+	)
 }
 
-// parseMarkName returns a mark with only a sequence and a job ID. name must match markNamePattern.
-func parseMarkName(name string) *wire.Mark {
+// parseLimitRecordName returns a limit record with only a sequence and a job ID. name must match
+// limitRecordNamePattern.
+func parseLimitRecordName(name string) *wire.SpendLimitRecord {
 	sequence, _ := strconv.ParseUint(path.Base(name), 16, 64)
-	return &wire.Mark{Sequence: sequence, Job: &hopcopyv1.Job{Id: path.Base(path.Dir(name))}}
+	return &wire.SpendLimitRecord{Sequence: sequence, Job: &hopcopyv1.Job{Id: path.Base(path.Dir(name))}}
 }
 
-// readMark returns the result of parseMarkName if the file is corrupt.
-func (w workStore) readMark(ctx context.Context, name string) (*wire.Mark, error) {
+// readLimitRecord returns the result of parseLimitRecordName if the file is corrupt.
+func (w workStore) readLimitRecord(ctx context.Context, name string) (*wire.SpendLimitRecord, error) {
 	content, err := w.ReadMetadata(ctx, name)
 	if err != nil {
 		return nil, fmt.Errorf("%q: %w", name, err)
@@ -165,14 +183,15 @@ func (w workStore) readMark(ctx context.Context, name string) (*wire.Mark, error
 	if errors.Is(err, storage.ErrUnsupportedVersion) {
 		return nil, fmt.Errorf("%q: %w", name, err)
 	}
-	if mark := record.GetMark(); err == nil && mark.GetJob().GetSpec().GetSource() != nil && formatMarkName(mark) == name {
-		return mark, nil
+	if limitRecord := record.GetLimitRecord(); err == nil && limitRecord.GetJob().GetSpec().GetSource() != nil &&
+		formatLimitRecordName(limitRecord) == name {
+		return limitRecord, nil
 	}
-	return parseMarkName(name), nil
+	return parseLimitRecordName(name), nil
 }
 
-func (w workStore) deleteMarks(ctx context.Context, jobID string) error {
-	return w.DeleteMetadata(ctx, path.Join(markDirectory, jobID))
+func (w workStore) deleteLimitRecords(ctx context.Context, jobID string) error {
+	return w.DeleteMetadata(ctx, path.Join(limitRecordDirectory, jobID))
 }
 
 func (w workStore) deleteManifests(ctx context.Context, jobID string) error {

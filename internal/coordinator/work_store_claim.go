@@ -29,8 +29,8 @@ var (
 
 // A workStoreClaim is one term's ownership of the work store. See journal/work-store-ownership.md.
 //
-// A term deletes all earlier claims before it reads the spend marks, and uses a new mark only if its own claim exists
-// after the write. So every mark that is spent from is one that the next owner reads.
+// A term deletes all earlier claims before it reads the spend limit records, and uses a new limit record only if its
+// own claim exists after the write. So every limit record that is spent from is one that the next owner reads.
 type workStoreClaim struct {
 	work      store.Metadata
 	term      replicated.Term

@@ -69,7 +69,7 @@ func (s *readCountingStore) ReadMetadata(ctx context.Context, name string) ([]by
 	return s.Store.ReadMetadata(ctx, name)
 }
 
-func TestNewLeaderReadsNoMarkOfAFinishedJob(t *testing.T) {
+func TestNewLeaderReadsNoLimitRecordOfAFinishedJob(t *testing.T) {
 	const jobCount = 3
 	f := newFixture(t)
 	ctx := t.Context()
@@ -83,8 +83,12 @@ func TestNewLeaderReadsNoMarkOfAFinishedJob(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.Eventually(t, func() bool {
-		marks, err := f.leader.Load().work.readMarks(ctx, lookupNoMark)
-		return err == nil && !slices.ContainsFunc(marks, func(mark *wire.Mark) bool { return mark.Job.State.IsActive() })
+		limitRecords, err := f.leader.Load().work.readLimitRecords(ctx, lookupNoLimitRecord)
+		return err == nil &&
+			!slices.ContainsFunc(
+				limitRecords,
+				func(limitRecord *wire.SpendLimitRecord) bool { return limitRecord.Job.State.IsActive() },
+			)
 	}, time.Minute, time.Millisecond)
 	require.ErrorIs(t, endTerm(), context.Canceled)
 
@@ -97,5 +101,5 @@ func TestNewLeaderReadsNoMarkOfAFinishedJob(t *testing.T) {
 	require.Zero(t, counter.readCount.Load())
 	output := l.machine.Flush()
 	require.Len(t, output.Snapshots, jobCount)
-	require.Empty(t, output.Marks)
+	require.Empty(t, output.LimitRecords)
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-func TestRetriesOfAMarkEndWithItsPrepaidRequests(t *testing.T) {
+func TestRetriesOfALimitRecordEndWithItsPrepaidRequests(t *testing.T) {
 	var writeCount atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodPost {
@@ -30,22 +30,24 @@ func TestRetriesOfAMarkEndWithItsPrepaidRequests(t *testing.T) {
 	work, err := openWorkStore(t.Context(), "gs://work")
 	require.NoError(t, err)
 	defer work.Close()
-	ctx := withMarkAllowance(t.Context())
-	err = work.writeMark(ctx, &wire.Mark{Job: &hopcopyv1.Job{Id: "job-1"}})
+	ctx := withLimitRecordAllowance(t.Context())
+	err = work.writeLimitRecord(ctx, &wire.SpendLimitRecord{Job: &hopcopyv1.Job{Id: "job-1"}})
 	require.ErrorIs(t, err, errNotPrepaid)
 	require.ErrorContains(t, err, "502")
-	require.EqualValues(t, prepayment.MarkWriteCount, writeCount.Load())
+	require.EqualValues(t, prepayment.LimitRecordWriteCount, writeCount.Load())
 }
 
-func TestMarkOfALaterFormatIsRefused(t *testing.T) {
+func TestLimitRecordOfALaterFormatIsRefused(t *testing.T) {
 	work, err := openWorkStore(t.Context(), t.TempDir())
 	require.NoError(t, err)
 	defer work.Close()
-	mark := &wire.Mark{Job: &hopcopyv1.Job{Id: "job-1"}}
-	encoded, err := proto.Marshal(&wire.Record{FormatVersion: 127, Kind: &wire.Record_Mark{Mark: mark}})
+	limitRecord := &wire.SpendLimitRecord{Job: &hopcopyv1.Job{Id: "job-1"}}
+	encoded, err := proto.Marshal(
+		&wire.Record{FormatVersion: 127, Kind: &wire.Record_LimitRecord{LimitRecord: limitRecord}},
+	)
 	require.NoError(t, err)
-	require.NoError(t, work.WriteMetadata(t.Context(), formatMarkName(mark), encoded))
-	_, err = work.readMarks(t.Context(), lookupNoMark)
+	require.NoError(t, work.WriteMetadata(t.Context(), formatLimitRecordName(limitRecord), encoded))
+	_, err = work.readLimitRecords(t.Context(), lookupNoLimitRecord)
 	require.ErrorIs(t, err, storage.ErrUnsupportedVersion)
-	require.ErrorContains(t, err, formatMarkName(mark))
+	require.ErrorContains(t, err, formatLimitRecordName(limitRecord))
 }

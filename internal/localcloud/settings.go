@@ -265,7 +265,7 @@ func (c Cluster) writeSettings(stored settings, options Options) error {
 		return fmt.Errorf("%w: %s was created with --coordinators %d",
 			ErrInvalidOptions, c.Directory, stored.CoordinatorCount)
 	}
-	// The work store holds the manifests and the spend marks of existing jobs.
+	// The work store holds the manifests and the spend limit records of existing jobs.
 	if stored.Version != 0 && updated.WorkStoreURL != stored.WorkStoreURL {
 		return fmt.Errorf("%w: %s was created with --work-store %s; choose another --state-dir",
 			ErrInvalidOptions, c.Directory, c.getWorkStoreURL(stored))

@@ -135,7 +135,8 @@ func (a *attachment) repeatOrder(ctx context.Context) error {
 func acceptQuote(*hopcopyv1.Job, quote.Request) error { return nil }
 
 // replaceLostCoordinator rents a coordinator that continues the jobs which the last rental has left active, if
-// the job of order is among them. That coordinator reads their newest marks, so it keeps each recorded pause or cancel.
+// the job of order is among them. That coordinator reads their newest limit records, so it keeps each recorded pause or
+// cancel.
 func (c *Cluster) replaceLostCoordinator(
 	ctx context.Context, record *rentalRecord, order Order, jobs SavedJobs,
 ) (isRented bool, _ error) {

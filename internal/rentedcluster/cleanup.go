@@ -71,7 +71,7 @@ func (c *Cluster) lockRecordForCleanup(ctx context.Context, isForced bool) (*ren
 	if !errors.Is(err, context.DeadlineExceeded) {
 		return record, unlock, err
 	}
-	if isForced && !c.isHandoffPending() { // A handoff to a deleted VM holds the lock until its timeout.
+	if isForced && !c.isLaunchPending() { // The launch of a deleted VM holds the lock until its timeout.
 		// The deletions under the lock repeat these, and report their errors.
 		drivers, _ := c.connectProviders(ctx)
 		_ = cloud.DeleteCoordinators(ctx, drivers, c.Log)

@@ -170,7 +170,7 @@ func (f *coordinatorFinder) checkSilentCoordinator(
 	case err != nil:
 		return false, err
 	case liveness.Name == record.Name && liveness.Address != record.Address:
-		// A standby has taken over, or the command that rented the coordinator has died after the handoff.
+		// A standby has taken over, or the command that rented the coordinator has died after the launch.
 		monitor.firstReadTime = time.Time{}
 		record.Address = liveness.Address
 		return false, record.saveFile()

@@ -17,7 +17,7 @@ import (
 const (
 	// silenceTimeout is how long a call waits before it asks the provider whether the coordinator still exists.
 	silenceTimeout = 5 * time.Second
-	// orderTimeout replaces silenceTimeout for a call that waits for a spend mark.
+	// orderTimeout replaces silenceTimeout for a call that waits for a spend limit record.
 	orderTimeout = 15 * time.Second
 	// maxSilentCallCount gives a machine that has woken at least a minute to reconnect.
 	maxSilentCallCount = 12

@@ -37,18 +37,18 @@ func newTestCluster(t *testing.T) *Cluster {
 	return c
 }
 
-// buildTestMark returns the mark of a job from sourceRegion.
-func buildTestMark(state hopcopyv1.JobState) *wire.Mark {
-	return &wire.Mark{Job: &hopcopyv1.Job{Id: "job-1", State: state, Spec: &hopcopyv1.JobSpec{
+// buildTestLimitRecord returns the limit record of a job from sourceRegion.
+func buildTestLimitRecord(state hopcopyv1.JobState) *wire.SpendLimitRecord {
+	return &wire.SpendLimitRecord{Job: &hopcopyv1.Job{Id: "job-1", State: state, Spec: &hopcopyv1.JobSpec{
 		Source:       &hopcopyv1.Location{Region: sourceRegion, Url: "s3://bucket/run"},
 		Destinations: []*hopcopyv1.Location{{Region: destinationRegion, Url: "gs://bucket/run"}},
 	}}}
 }
 
-// writeNextMark increments the sequence of mark, and writes it as a coordinator does.
-func writeNextMark(t *testing.T, c *Cluster, mark *wire.Mark) {
-	mark.Sequence++
-	name := fmt.Sprintf("%s/%s/%016x", identity.MarkDirectory, mark.Job.Id, mark.Sequence)
-	require.NoError(t, writeWorkFile(t.Context(), c.getWorkStoreURL(mark.Job.Spec.Source.Region), name,
-		storage.EncodeRecord(&wire.Record{Kind: &wire.Record_Mark{Mark: mark}})))
+// writeNextLimitRecord increments the sequence of limit record, and writes it as a coordinator does.
+func writeNextLimitRecord(t *testing.T, c *Cluster, limitRecord *wire.SpendLimitRecord) {
+	limitRecord.Sequence++
+	name := fmt.Sprintf("%s/%s/%016x", identity.LimitRecordDirectory, limitRecord.Job.Id, limitRecord.Sequence)
+	require.NoError(t, writeWorkFile(t.Context(), c.getWorkStoreURL(limitRecord.Job.Spec.Source.Region), name,
+		storage.EncodeRecord(&wire.Record{Kind: &wire.Record_LimitRecord{LimitRecord: limitRecord}})))
 }

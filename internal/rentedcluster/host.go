@@ -17,7 +17,7 @@ import (
 
 // A host is the process on the VM of a coordinator or a standby. It implements coordinator.Host.
 type host struct {
-	content   handoff
+	content   launchConfig
 	authority *pki.Authority
 	binary    *cloud.Binary
 	// driver and region are those of this VM.

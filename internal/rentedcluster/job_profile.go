@@ -66,7 +66,7 @@ func formatProfileName(spec *hopcopyv1.JobSpec) string {
 }
 
 // formatReplacementDirectory returns the directory of the profiles that commands have chosen when they continued that
-// job. Each is named by its command's request ID, and applies only if the job's spend mark lists that ID.
+// job. Each is named by its command's request ID, and applies only if the job's spend limit record lists that ID.
 func formatReplacementDirectory(spec *hopcopyv1.JobSpec) string {
 	return formatProfileName(spec) + "-replacements"
 }
@@ -115,10 +115,10 @@ func findAcceptedReplacement(ctx context.Context, workStoreURL string, job *hopc
 	}); err != nil || len(namesByRequestID) == 0 {
 		return "", err
 	}
-	marks, err := coordinator.ReadMarks(ctx, workStoreURL)
-	for _, mark := range marks {
-		if mark.GetJob().GetId() == job.GetId() {
-			for _, requestID := range mark.GetRequestIds() {
+	limitRecords, err := coordinator.ReadLimitRecords(ctx, workStoreURL)
+	for _, limitRecord := range limitRecords {
+		if limitRecord.GetJob().GetId() == job.GetId() {
+			for _, requestID := range limitRecord.GetRequestIds() {
 				name = cmp.Or(namesByRequestID[requestID], name)
 			}
 		}
@@ -186,7 +186,7 @@ func (c *Cluster) saveProfile(
 			return errors.Join(work.DeleteMetadata(ctx, directory), work.DeleteMetadata(ctx, name))
 		case unfinished == nil:
 			return errors.Join(work.DeleteMetadata(ctx, directory), work.WriteMetadata(ctx, name, encoded))
-		case resolved.isSavedAsReplacement: // A mark lists only the last request IDs.
+		case resolved.isSavedAsReplacement: // A limit record lists only the last request IDs.
 			err = work.WriteMetadata(ctx, name, resolved.saved)
 		}
 		if err != nil || encoded == nil || bytes.Equal(encoded, resolved.saved) {

@@ -18,7 +18,7 @@ var (
 	fullChoice     = ProfileChoice{HasProfileFlag: true, HasPricesFlag: true, HasPrices: true}
 )
 
-// buildOrder returns a command for the job of buildTestMark, whose profile has price on all links.
+// buildOrder returns a command for the job of buildTestLimitRecord, whose profile has price on all links.
 func buildOrder(requestID string, choice ProfileChoice, price units.USDPerGB) Order {
 	network := profiletest.Mesh{
 		Names:  []string{sourceRegion, destinationRegion},
@@ -26,7 +26,11 @@ func buildOrder(requestID string, choice ProfileChoice, price units.USDPerGB) Or
 		Link:   profile.Link{RatePerVM: 1, Price: price},
 	}.BuildProfile()
 	return Order{
-		Action: ActionSubmit, Spec: buildTestMark(0).Job.Spec, RequestID: requestID, ProfileChoice: choice, Profile: network,
+		Action:        ActionSubmit,
+		Spec:          buildTestLimitRecord(0).Job.Spec,
+		RequestID:     requestID,
+		ProfileChoice: choice,
+		Profile:       network,
 	}
 }
 
@@ -58,7 +62,7 @@ func TestCommandReplacesTheProfileOfAJobOnlyAsAWhole(t *testing.T) {
 		c := newTestCluster(t)
 		_, err := applyOrder(t, c, buildOrder("first", test.first, oldPrice), nil)
 		require.NoError(t, err, name)
-		price, err := applyOrder(t, c, buildOrder("second", test.second, newPrice), buildTestMark(0).Job)
+		price, err := applyOrder(t, c, buildOrder("second", test.second, newPrice), buildTestLimitRecord(0).Job)
 		require.Equal(t, test.expectedPrice, price, name)
 		require.Equal(t, test.expectedPrice == refusedPrice, err != nil, "%s: %v", name, err)
 	}
@@ -66,7 +70,7 @@ func TestCommandReplacesTheProfileOfAJobOnlyAsAWhole(t *testing.T) {
 
 func TestOnlyAnAcceptedCommandReplacesTheProfileOfAJob(t *testing.T) {
 	c := newTestCluster(t)
-	mark := buildTestMark(hopcopyv1.JobState_JOB_STATE_PAUSED)
+	limitRecord := buildTestLimitRecord(hopcopyv1.JobState_JOB_STATE_PAUSED)
 	requirePrice := func(expected units.USDPerGB, order Order, unfinished *hopcopyv1.Job) {
 		t.Helper()
 		price, err := applyOrder(t, c, order, unfinished)
@@ -75,16 +79,16 @@ func TestOnlyAnAcceptedCommandReplacesTheProfileOfAJob(t *testing.T) {
 	}
 	defaultOrder := buildOrder("default", ProfileChoice{}, 9)
 	requirePrice(1, buildOrder("first", pricesChoice, 1), nil)
-	writeNextMark(t, c, mark)
-	requirePrice(2, buildOrder("accepted", pricesChoice, 2), mark.Job)
-	requirePrice(3, buildOrder("rejected", pricesChoice, 3), mark.Job)
-	requirePrice(1, defaultOrder, mark.Job)
+	writeNextLimitRecord(t, c, limitRecord)
+	requirePrice(2, buildOrder("accepted", pricesChoice, 2), limitRecord.Job)
+	requirePrice(3, buildOrder("rejected", pricesChoice, 3), limitRecord.Job)
+	requirePrice(1, defaultOrder, limitRecord.Job)
 
-	// The second mark no longer lists the accepted command.
-	for _, mark.RequestIds = range [][]string{{"first", "accepted"}, {"default"}} {
-		writeNextMark(t, c, mark)
-		requirePrice(2, defaultOrder, mark.Job)
+	// The second limit record no longer lists the accepted command.
+	for _, limitRecord.RequestIds = range [][]string{{"first", "accepted"}, {"default"}} {
+		writeNextLimitRecord(t, c, limitRecord)
+		requirePrice(2, defaultOrder, limitRecord.Job)
 	}
 	requirePrice(9, defaultOrder, nil)
-	requirePrice(9, defaultOrder, mark.Job)
+	requirePrice(9, defaultOrder, limitRecord.Job)
 }

@@ -22,7 +22,7 @@ type livenessRecord struct {
 	// Name is that of the rental. Address and TerminationTime are those of the VM that leads it.
 	Name    string `json:"name"`
 	Address string `json:"address"`
-	// StartTime is handoff.RentalStartTime.
+	// StartTime is launchConfig.RentalStartTime.
 	StartTime       time.Time   `json:"start_time"`
 	TerminationTime time.Time   `json:"termination_time"`
 	MonthlyBudget   units.Money `json:"monthly_budget_nanodollars"`
@@ -54,7 +54,7 @@ type livenessWriter struct {
 }
 
 // startLivenessWriter returns after the first write, so that no job runs before other machines can find it.
-func startLivenessWriter(ctx context.Context, content handoff, logger *slog.Logger) *livenessWriter {
+func startLivenessWriter(ctx context.Context, content launchConfig, logger *slog.Logger) *livenessWriter {
 	writer := &livenessWriter{done: make(chan struct{})}
 	ctx, writer.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	liveness := livenessRecord{

@@ -26,7 +26,7 @@ const (
 	maxBootBytes = 100 * units.MB
 )
 
-// isLost reports whether the spend mark of job, which ReadSavedJobs has returned, says that it is active.
+// isLost reports whether the spend limit record of job, which ReadSavedJobs has returned, says that it is active.
 func isLost(job *hopcopyv1.Job) bool { return strings.HasSuffix(job.GetReason(), lostReason) }
 
 // wasInterrupted reports whether job, which may be nil, is paused only because its coordinator was lost.
@@ -39,40 +39,41 @@ func hasLostCleanup(job *hopcopyv1.Job) bool {
 	return isLost(job) && job.GetState() == hopcopyv1.JobState_JOB_STATE_CANCELED
 }
 
-// stopLostJob gives the active job of mark the status that the next coordinator will. saved is that job as an earlier
-// coordinator has saved it, or nil.
-func (c *Cluster) stopLostJob(ctx context.Context, mark *wire.Mark, saved *hopcopyv1.Job) {
-	job := mark.Job
-	c.forfeitMark(mark, cmp.Or(saved.GetBill(), &hopcopyv1.Bill{}))
+// stopLostJob gives the active job of limit record the status that the next coordinator will. saved is that job as an
+// earlier coordinator has saved it, or nil.
+func (c *Cluster) stopLostJob(ctx context.Context, limitRecord *wire.SpendLimitRecord, saved *hopcopyv1.Job) {
+	job := limitRecord.Job
+	c.forfeitLimitRecord(limitRecord, cmp.Or(saved.GetBill(), &hopcopyv1.Bill{}))
 	job.NextStep = "Run the same cp, or 'hopcopy cleanup'."
-	switch mark.Outcome {
+	switch limitRecord.Outcome {
 	case hopcopyv1.JobState_JOB_STATE_CANCELED:
 		job.NextStep = fmt.Sprintf("Run 'hopcopy job cancel %s' again, to remove its staged data.", job.Id)
 		fallthrough
 	case hopcopyv1.JobState_JOB_STATE_FAILED:
-		job.State = mark.Outcome
+		job.State = limitRecord.Outcome
 		job.Reason += stagedDataWarning + lostReason
 	case hopcopyv1.JobState_JOB_STATE_PAUSED:
-		job.State = mark.Outcome
+		job.State = limitRecord.Outcome
 		job.Reason += "; " + lostReason
 	default:
 		job.State = machine.ChooseAbandonedState(job.Spec)
 		job.Reason = lostReason
 	}
 	if IsUnfinished(job) {
-		job.RequiredCostNanodollars = int64(c.computeRequiredCost(ctx, mark))
-		job.IsRequiredCostPartial = !mark.IsAdmitted
+		job.RequiredCostNanodollars = int64(c.computeRequiredCost(ctx, limitRecord))
+		job.IsRequiredCostPartial = !limitRecord.IsAdmitted
 	}
 }
 
-// forfeitMark makes the amount of mark the spend of its job. What bill and the months do not hold yet counts as
-// forfeited in the month of mark and, if a lease reaches into the next month, against that month's budget too.
-func (c *Cluster) forfeitMark(mark *wire.Mark, bill *hopcopyv1.Bill) {
-	job, markAmount := mark.Job, mark.Amount
-	job.SpentNanodollars = markAmount
-	job.CommittedNanodollars = markAmount
+// forfeitLimitRecord makes the amount of limit record the spend of its job. What bill and the months do not hold yet
+// counts as forfeited in the month of limit record and, if a lease reaches into the next month, against that month's
+// budget too.
+func (c *Cluster) forfeitLimitRecord(limitRecord *wire.SpendLimitRecord, bill *hopcopyv1.Bill) {
+	job, limitRecordAmount := limitRecord.Job, limitRecord.Amount
+	job.SpentNanodollars = limitRecordAmount
+	job.CommittedNanodollars = limitRecordAmount
 	job.Bill = bill
-	bill.ForfeitedNanodollars = markAmount - bill.RequestNanodollars
+	bill.ForfeitedNanodollars = limitRecordAmount - bill.RequestNanodollars
 	for _, charge := range bill.Links {
 		bill.ForfeitedNanodollars -= charge.Nanodollars
 	}
@@ -82,20 +83,20 @@ func (c *Cluster) forfeitMark(mark *wire.Mark, bill *hopcopyv1.Bill) {
 	if job.MonthlySpentNanodollars == nil {
 		job.MonthlySpentNanodollars = map[string]int64{}
 	}
-	unattributed := markAmount
+	unattributed := limitRecordAmount
 	for _, spent := range job.MonthlySpentNanodollars {
 		unattributed -= spent
 	}
-	markTime := time.Now()
+	limitRecordTime := time.Now()
 	if elapsed := units.ConvertSeconds(job.ElapsedSeconds); job.SubmitTime != nil &&
-		job.SubmitTime.AsTime().Add(elapsed).Before(markTime) {
-		markTime = job.SubmitTime.AsTime().Add(elapsed)
+		job.SubmitTime.AsTime().Add(elapsed).Before(limitRecordTime) {
+		limitRecordTime = job.SubmitTime.AsTime().Add(elapsed)
 	}
-	month := hopcopyv1.FormatMonth(markTime)
+	month := hopcopyv1.FormatMonth(limitRecordTime)
 	job.MonthlySpentNanodollars[month] += unattributed
-	terms := funding.Terms{Lease: c.Lease}
-	terms.Allowances.VM.IsLeaseFinal = true
-	nextMonth := hopcopyv1.FormatMonth(markTime.Add(terms.ComputeLongestLease()))
+	pricing := funding.RentalPricing{Lease: c.Lease}
+	pricing.Allowances.VM.IsLeaseFinal = true
+	nextMonth := hopcopyv1.FormatMonth(limitRecordTime.Add(pricing.ComputeLongestLease()))
 	if nextMonth != month && unattributed > 0 {
 		if job.MonthlyCarriedNanodollars == nil {
 			job.MonthlyCarriedNanodollars = map[string]int64{}
@@ -104,9 +105,10 @@ func (c *Cluster) forfeitMark(mark *wire.Mark, bill *hopcopyv1.Bill) {
 	}
 }
 
-// computeRequiredCost returns a cap that finishes the lost job of mark, or zero if its profile is not available.
-func (c *Cluster) computeRequiredCost(ctx context.Context, mark *wire.Mark) units.Money {
-	job := mark.Job
+// computeRequiredCost returns a cap that finishes the lost job of limit record, or zero if its profile is not
+// available.
+func (c *Cluster) computeRequiredCost(ctx context.Context, limitRecord *wire.SpendLimitRecord) units.Money {
+	job := limitRecord.Job
 	saved, err := c.readSavedProfile(ctx, job)
 	network := saved.Profile
 	if err == nil && network == nil {
@@ -120,10 +122,16 @@ func (c *Cluster) computeRequiredCost(ctx context.Context, mark *wire.Mark) unit
 		return 0
 	}
 	rental := funding.Rental{IsLeaseFinal: true, ShutdownTime: cloud.DefaultShutdownTime, BootBytes: maxBootBytes}
-	restart := funding.Restart{
-		Terms:   funding.NewTerms(network, c.Lease).ApplyRental(rental).CoverFilters(job.Spec),
-		Record:  &wire.JobRecord{Job: job, UnlistedCost: mark.RemainingCost, FirstListingCost: mark.FirstListingCost},
-		Backlog: &segments.Backlog{}, Settled: units.Money(mark.Amount), ListedObjectCount: job.ObjectsTotal,
+	restart := funding.RestartCostModel{
+		Pricing: funding.NewRentalPricing(network, c.Lease).ApplyRental(rental).CoverFilters(job.Spec),
+		Record: &wire.JobRecord{
+			Job:              job,
+			UnlistedCost:     limitRecord.RemainingCost,
+			FirstListingCost: limitRecord.FirstListingCost,
+		},
+		Backlog:           &segments.Backlog{},
+		Settled:           units.Money(limitRecord.Amount),
+		ListedObjectCount: job.ObjectsTotal,
 	}
 	required := restart.Settled + restart.ComputeRequiredBudget(0)
 	return required + c.computeNextCost(required)

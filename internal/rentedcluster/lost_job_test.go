@@ -12,17 +12,17 @@ import (
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// buildLostMark returns the mark of an active job that has spent $1, and may have spent $5.
-func buildLostMark(outcome hopcopyv1.JobState) *wire.Mark {
-	mark := buildTestMark(hopcopyv1.JobState_JOB_STATE_RUNNING)
-	mark.Outcome = outcome
-	mark.Amount = int64(5 * units.Dollar)
-	mark.RemainingCost = int64(10 * units.Dollar)
-	mark.IsAdmitted = true
-	mark.Job.SpentNanodollars = int64(units.Dollar)
-	mark.Job.CommittedNanodollars = int64(3 * units.Dollar)
-	mark.Job.MonthlySpentNanodollars = map[string]int64{"2020-01": int64(units.Dollar)}
-	return mark
+// buildLostLimitRecord returns the limit record of an active job that has spent $1, and may have spent $5.
+func buildLostLimitRecord(outcome hopcopyv1.JobState) *wire.SpendLimitRecord {
+	limitRecord := buildTestLimitRecord(hopcopyv1.JobState_JOB_STATE_RUNNING)
+	limitRecord.Outcome = outcome
+	limitRecord.Amount = int64(5 * units.Dollar)
+	limitRecord.RemainingCost = int64(10 * units.Dollar)
+	limitRecord.IsAdmitted = true
+	limitRecord.Job.SpentNanodollars = int64(units.Dollar)
+	limitRecord.Job.CommittedNanodollars = int64(3 * units.Dollar)
+	limitRecord.Job.MonthlySpentNanodollars = map[string]int64{"2020-01": int64(units.Dollar)}
+	return limitRecord
 }
 
 func readOnlyJob(t *testing.T, c *Cluster) *hopcopyv1.Job {
@@ -34,36 +34,40 @@ func readOnlyJob(t *testing.T, c *Cluster) *hopcopyv1.Job {
 
 func TestAmountsOfALostJobAgree(t *testing.T) {
 	c := newTestCluster(t)
-	mark := buildLostMark(0)
-	writeNextMark(t, c, mark)
+	limitRecord := buildLostLimitRecord(0)
+	writeNextLimitRecord(t, c, limitRecord)
 	firstMonth := hopcopyv1.FormatMonth(time.Now())
 	job := readOnlyJob(t, c)
-	require.Equal(t, mark.Amount, job.SpentNanodollars)
-	require.Equal(t, mark.Amount, job.CommittedNanodollars)
-	require.Equal(t, mark.Amount, job.GetBill().GetForfeitedNanodollars())
+	require.Equal(t, limitRecord.Amount, job.SpentNanodollars)
+	require.Equal(t, limitRecord.Amount, job.CommittedNanodollars)
+	require.Equal(t, limitRecord.Amount, job.GetBill().GetForfeitedNanodollars())
 	require.EqualValues(t, 4*units.Dollar,
 		max(job.MonthlySpentNanodollars[firstMonth], job.MonthlySpentNanodollars[hopcopyv1.FormatMonth(time.Now())]))
-	require.Greater(t, job.RequiredCostNanodollars, mark.Amount+mark.RemainingCost+int64(computeRentalCost(minLifetime)))
+	require.Greater(
+		t,
+		job.RequiredCostNanodollars,
+		limitRecord.Amount+limitRecord.RemainingCost+int64(computeRentalCost(minLifetime)),
+	)
 	require.False(t, job.IsRequiredCostPartial)
 }
 
 func TestForfeitOfALostJobStaysInTheMonthOfItsLoss(t *testing.T) {
 	c := newTestCluster(t)
-	mark := buildLostMark(0)
-	mark.Job.SubmitTime = timestamppb.New(time.Date(2020, time.January, 9, 0, 0, 0, 0, time.UTC))
-	writeNextMark(t, c, mark)
-	require.Equal(t, map[string]int64{"2020-01": mark.Amount}, readOnlyJob(t, c).MonthlySpentNanodollars)
+	limitRecord := buildLostLimitRecord(0)
+	limitRecord.Job.SubmitTime = timestamppb.New(time.Date(2020, time.January, 9, 0, 0, 0, 0, time.UTC))
+	writeNextLimitRecord(t, c, limitRecord)
+	require.Equal(t, map[string]int64{"2020-01": limitRecord.Amount}, readOnlyJob(t, c).MonthlySpentNanodollars)
 }
 
 func TestForfeitOnAMonthsLastDayIsCarriedOnlyWithinOneLeaseOfItsEnd(t *testing.T) {
 	for hour, expectedCarried := range map[int]map[string]int64{6: nil, 23: {"2020-02": int64(4 * units.Dollar)}} {
 		c := newTestCluster(t)
-		mark := buildLostMark(0)
-		mark.Job.SubmitTime = timestamppb.New(time.Date(2020, time.January, 31, 0, 0, 0, 0, time.UTC))
-		mark.Job.ElapsedSeconds = float64(hour) * time.Hour.Seconds()
-		writeNextMark(t, c, mark)
+		limitRecord := buildLostLimitRecord(0)
+		limitRecord.Job.SubmitTime = timestamppb.New(time.Date(2020, time.January, 31, 0, 0, 0, 0, time.UTC))
+		limitRecord.Job.ElapsedSeconds = float64(hour) * time.Hour.Seconds()
+		writeNextLimitRecord(t, c, limitRecord)
 		job := readOnlyJob(t, c)
-		require.Equal(t, map[string]int64{"2020-01": mark.Amount}, job.MonthlySpentNanodollars, "hour %d", hour)
+		require.Equal(t, map[string]int64{"2020-01": limitRecord.Amount}, job.MonthlySpentNanodollars, "hour %d", hour)
 		require.Equal(t, expectedCarried, job.MonthlyCarriedNanodollars, "hour %d", hour)
 	}
 }
@@ -73,7 +77,7 @@ func TestLostJobKeepsItsFinalOutcome(t *testing.T) {
 		hopcopyv1.JobState_JOB_STATE_CANCELED, hopcopyv1.JobState_JOB_STATE_FAILED,
 	} {
 		c := newTestCluster(t)
-		writeNextMark(t, c, buildLostMark(outcome))
+		writeNextLimitRecord(t, c, buildLostLimitRecord(outcome))
 		job := readOnlyJob(t, c)
 		require.Equal(t, outcome, job.State)
 		require.Contains(t, job.Reason, "staged data may remain")

@@ -35,10 +35,10 @@ func runReadCommand(t *testing.T, c *Cluster) {
 func TestCommandPostsTheEventsThatACoordinatorHasLeftBeforeItsLoss(t *testing.T) {
 	c := newTestCluster(t)
 	bodies, _ := startWebhook(t, c)
-	mark := buildLostMark(0)
+	limitRecord := buildLostLimitRecord(0)
 	const savedBody = `{"id":"event-1","event":"paused","job_id":"job-1"}`
-	mark.PendingNotifications = [][]byte{[]byte(savedBody)}
-	writeNextMark(t, c, mark)
+	limitRecord.PendingNotifications = [][]byte{[]byte(savedBody)}
+	writeNextLimitRecord(t, c, limitRecord)
 	for range 2 {
 		runReadCommand(t, c)
 		require.Len(t, bodies, 2)
@@ -50,9 +50,9 @@ func TestCommandPostsTheEventsThatACoordinatorHasLeftBeforeItsLoss(t *testing.T)
 func TestCommandDoesNotPostAnEventThatALaterCoordinatorHasTakenOver(t *testing.T) {
 	c := newTestCluster(t)
 	bodies, isFailing := startWebhook(t, c)
-	mark := buildTestMark(hopcopyv1.JobState_JOB_STATE_PAUSED)
-	mark.PendingNotifications = [][]byte{[]byte(`{"id":"event-1","event":"paused","job_id":"job-1"}`)}
-	writeNextMark(t, c, mark)
+	limitRecord := buildTestLimitRecord(hopcopyv1.JobState_JOB_STATE_PAUSED)
+	limitRecord.PendingNotifications = [][]byte{[]byte(`{"id":"event-1","event":"paused","job_id":"job-1"}`)}
+	writeNextLimitRecord(t, c, limitRecord)
 	isFailing.Store(true)
 	runReadCommand(t, c)
 	record, unlock, err := c.lockRecord(t.Context())
@@ -60,10 +60,10 @@ func TestCommandDoesNotPostAnEventThatALaterCoordinatorHasTakenOver(t *testing.T
 	unlock()
 	require.Len(t, record.groupPendingEvents()["job-1"], 1)
 
-	mark = buildTestMark(hopcopyv1.JobState_JOB_STATE_DONE)
-	mark.Sequence = 1
-	mark.Job.SpentNanodollars = 1
-	writeNextMark(t, c, mark)
+	limitRecord = buildTestLimitRecord(hopcopyv1.JobState_JOB_STATE_DONE)
+	limitRecord.Sequence = 1
+	limitRecord.Job.SpentNanodollars = 1
+	writeNextLimitRecord(t, c, limitRecord)
 	isFailing.Store(false)
 	runReadCommand(t, c)
 	require.Empty(t, bodies)

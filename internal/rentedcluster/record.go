@@ -44,7 +44,7 @@ func computeAffordableLifetime(cost units.Money) time.Duration {
 type rentalRecord struct {
 	Version int `json:"version"`
 	// Name is that of the rental, or empty if no coordinator may exist. Address is that of the VM that leads it, or
-	// empty until the first has received its handoff.
+	// empty until the first has received its launchConfig.
 	Name            string    `json:"name"`
 	Region          string    `json:"region"`
 	Address         string    `json:"address"`
@@ -101,8 +101,8 @@ func (c *Cluster) lockRecord(ctx context.Context) (_ *rentalRecord, unlock func(
 
 func (c *Cluster) getRecordPath() string { return filepath.Join(c.directory, "rental.json") }
 
-// isHandoffPending reports whether the record, read without its lock, names a coordinator that has no address yet.
-func (c *Cluster) isHandoffPending() bool {
+// isLaunchPending reports whether the record, read without its lock, names a coordinator that has no address yet.
+func (c *Cluster) isLaunchPending() bool {
 	var record rentalRecord
 	content, err := os.ReadFile(c.getRecordPath())
 	return err == nil && json.Unmarshal(content, &record) == nil && record.Name != "" && record.Address == ""

@@ -191,7 +191,7 @@ func (c *Cluster) rentCoordinator(
 		return err
 	}
 	region := spec.GetSource().GetRegion()
-	content := handoff{
+	content := launchConfig{
 		Settings: c.Settings, Name: generateRentalName(), AuthorityPEM: c.authority.PEM(),
 		PrepaidCost: record.UnpaidCost + computeRentalCost(lifetime), ClientID: c.clientID,
 		Supervision: c.Supervision, ExternalSpend: jobs.sumMonthlySpend(region), WorkStore: WorkStore{Region: region},
@@ -202,7 +202,7 @@ func (c *Cluster) rentCoordinator(
 	if err != nil {
 		return err
 	}
-	terms := funding.NewTerms(order.Profile, c.Lease).
+	pricing := funding.NewRentalPricing(order.Profile, c.Lease).
 		ApplyRental(funding.Rental{ShutdownTime: cloud.DefaultShutdownTime, BootBytes: binary.ComputeDownloadBytes()})
 	firstCost := content.PrepaidCost
 	if order.Action != ActionCancel {
@@ -211,7 +211,7 @@ func (c *Cluster) rentCoordinator(
 	required := firstCost
 	if order.Spec != nil {
 		// Without it, the coordinator would refuse the job at once.
-		required += terms.CoverFilters(order.Spec).ComputeMinBudget(order.Spec)
+		required += pricing.CoverFilters(order.Spec).ComputeMinBudget(order.Spec)
 	}
 	switch {
 	case spent+required > maxCost:
@@ -228,7 +228,7 @@ func (c *Cluster) rentCoordinator(
 	}
 	request := c.buildQuoteRequest(order, jobs, unfinished)
 	request.Spent = firstCost
-	request.BootCost = terms.Allowances.VM.BootCost
+	request.BootCost = pricing.Allowances.VM.BootCost
 	if err := order.Confirm(unfinished, request); err != nil {
 		return err
 	}
@@ -251,7 +251,7 @@ func (c *Cluster) rentCoordinator(
 	content.ExternalEndedJobIDs = append(jobs.listEndedJobIDs(region), record.ForgottenJobIDs...)
 	fmt.Fprintf(c.Log, "Renting a coordinator in %s for up to %v (%v of the cap).\n",
 		content.WorkStore.Region, lifetime.Round(time.Minute), content.PrepaidCost)
-	prepareHandoff := func() error {
+	prepareLaunchConfig := func() error {
 		if err := checkNoOtherCleanup(ctx, record, content.WorkStore.URL); err != nil {
 			return err
 		}
@@ -267,7 +267,7 @@ func (c *Cluster) rentCoordinator(
 		}
 		return c.shareTokenSalt(ctx, content.WorkStore.URL, len(jobs) > 0)
 	}
-	if err = c.startCoordinator(ctx, record, drivers, binary, content, lifetime, prepareHandoff); err != nil {
+	if err = c.startCoordinator(ctx, record, drivers, binary, content, lifetime, prepareLaunchConfig); err != nil {
 		return c.abortRental(ctx, record, drivers, region, err)
 	}
 	record.isRentedByCommand = true
@@ -303,9 +303,9 @@ func (c *Cluster) abortRental(
 	return errors.Join(cause, c.deleteCoordinator(ctx, record, drivers[provider]))
 }
 
-// startCoordinator calls prepareHandoff once no other coordinator exists or can start.
+// startCoordinator calls prepareLaunchConfig once no other coordinator exists or can start.
 func (c *Cluster) startCoordinator(ctx context.Context, record *rentalRecord, drivers map[string]cloud.Driver,
-	binary *cloud.Binary, content handoff, lifetime time.Duration, prepareHandoff func() error,
+	binary *cloud.Binary, content launchConfig, lifetime time.Duration, prepareLaunchConfig func() error,
 ) error {
 	provider, region := cloud.SplitRegion(content.WorkStore.Region)
 	driver := drivers[provider]
@@ -348,11 +348,11 @@ func (c *Cluster) startCoordinator(ctx context.Context, record *rentalRecord, dr
 	if err := c.checkSoleCoordinator(ctx, record, drivers); err != nil {
 		return err
 	}
-	if err := prepareHandoff(); err != nil {
+	if err := prepareLaunchConfig(); err != nil {
 		return err
 	}
 	content.Address = formatCoordinatorAddress(vm)
-	if err := sendHandoff(ctx, c.credentials, joinToken, binary, content, driver, vm); err != nil {
+	if err := sendLaunchConfig(ctx, c.credentials, joinToken, binary, content, driver, vm); err != nil {
 		return err
 	}
 	if err := c.waitForCoordinator(ctx, content.Address); err != nil {

@@ -43,7 +43,7 @@ func (h savedHistory) joinErrors() (err error) {
 }
 
 // ReadSavedJobs returns the jobs as they are without a coordinator. A job that lost its coordinator has stopped,
-// and has spent all that its spend mark allows.
+// and has spent all that its spend limit record allows.
 func (c *Cluster) ReadSavedJobs(ctx context.Context) (SavedJobs, error) {
 	return c.readOtherJobs(ctx, "")
 }
@@ -108,24 +108,24 @@ func (c *Cluster) readJobs(ctx context.Context, url string, history *savedHistor
 	if err := coordinator.CheckWorkStoreOwner(ctx, url, c.authority.DeriveClusterID()); err != nil {
 		return err
 	}
-	marks, markErr := coordinator.ReadMarks(ctx, url)
+	limitRecords, markErr := coordinator.ReadLimitRecords(ctx, url)
 	encoded, err := readWorkFile(ctx, url, jobsName)
 	if err := cmp.Or(markErr, err); err != nil {
 		return err
 	}
 	var detailed hopcopyv1.ListJobsResponse
-	_ = proto.Unmarshal(encoded, &detailed) // The file only adds events and bills to the marks.
-	for _, mark := range marks {
-		job, pending := mark.GetJob(), mark.GetPendingNotifications()
+	_ = proto.Unmarshal(encoded, &detailed) // The file only adds events and bills to the limit records.
+	for _, limitRecord := range limitRecords {
+		job, pending := limitRecord.GetJob(), limitRecord.GetPendingNotifications()
 		saved := SavedJobs(detailed.Jobs).findJob(job.GetId())
 		if job.GetState().IsActive() {
-			c.stopLostJob(ctx, mark, saved)
+			c.stopLostJob(ctx, limitRecord, saved)
 		} else if saved != nil && saved.State == job.State && saved.SpentNanodollars >= job.SpentNanodollars {
 			job = saved
-			// The mark may precede the last deliveries.
+			// The limit record may precede the last deliveries.
 			pending = pending[max(len(pending)-int(job.GetPendingNotificationCount()), 0):]
 		}
-		job.UnloweredMaxCostNanodollars = mark.GetUnloweredMaxCost() // The jobs of earlier releases lack it.
+		job.UnloweredMaxCostNanodollars = limitRecord.GetUnloweredMaxCost() // The jobs of earlier releases lack it.
 		history.jobs = append(history.jobs, job)
 		for _, body := range pending {
 			history.pendingEvents = append(history.pendingEvents, body)
@@ -149,12 +149,12 @@ func (c *Cluster) cancelSavedJob(ctx context.Context, job *hopcopyv1.Job, cause 
 	return c.endSavedJob(ctx, job, "canceled on request"+stagedDataWarning+cause.Error())
 }
 
-// endSavedJob records the terminal state of job in its spend mark, so that no coordinator runs its cleanup.
+// endSavedJob records the terminal state of job in its spend limit record, so that no coordinator runs its cleanup.
 func (c *Cluster) endSavedJob(ctx context.Context, job *hopcopyv1.Job, reason string) error {
 	job.Reason = reason
 	job.NextStep = "The same cp copies the remaining objects."
 	job.RequiredCostNanodollars = 0
-	return coordinator.WriteFinalMarks(ctx, c.getWorkStoreURL(job.GetSpec().GetSource().GetRegion()), job)
+	return coordinator.WriteFinalLimitRecords(ctx, c.getWorkStoreURL(job.GetSpec().GetSource().GetRegion()), job)
 }
 
 // savedJobService answers the calls that need no coordinator.
@@ -199,7 +199,7 @@ func (s savedJobService) PauseJob(
 	if job := s.jobs.findJob(request.Msg.GetId()); wasInterrupted(job) {
 		job.Reason = "paused on request"
 		url := s.cluster.getWorkStoreURL(job.GetSpec().GetSource().GetRegion())
-		if err := coordinator.WriteFinalMarks(ctx, url, job); err != nil {
+		if err := coordinator.WriteFinalLimitRecords(ctx, url, job); err != nil {
 			return nil, fmt.Errorf("record the pause of job %s: %w", job.GetId(), err)
 		}
 	}

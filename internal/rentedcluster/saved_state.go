@@ -20,7 +20,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/store/backend"
 )
 
-// The files of the work store that outlive a coordinator. The spend marks protect against an outdated one.
+// The files of the work store that outlive a coordinator. The spend limit records protect against an outdated one.
 const (
 	// stateName is an archive of the coordinator's data directory.
 	stateName = store.SavedStatePrefix + "state.zip"
@@ -77,7 +77,7 @@ func addPaidName(ctx context.Context, url, name string) error {
 }
 
 // saveState encrypts the archive, because the state holds the jobs' keys.
-func saveState(ctx context.Context, content handoff, directory string, jobs []*hopcopyv1.Job) error {
+func saveState(ctx context.Context, content launchConfig, directory string, jobs []*hopcopyv1.Job) error {
 	var archive bytes.Buffer
 	writer := zip.NewWriter(&archive)
 	encodedJobs, err := proto.Marshal(&hopcopyv1.ListJobsResponse{Jobs: jobs})
@@ -89,15 +89,16 @@ func saveState(ctx context.Context, content handoff, directory string, jobs []*h
 	return errors.Join(writeWorkFile(ctx, url, stateName, sealed), writeWorkFile(ctx, url, jobsName, encodedJobs))
 }
 
-func deriveStateCipher(content handoff) cipher.AEAD {
+func deriveStateCipher(content launchConfig) cipher.AEAD {
 	key := sha256.Sum256(append([]byte(stateName), content.AuthorityPEM...))
 	block, _ := aes.NewCipher(key[:]) // Neither call fails for a key of this size.
 	aead, _ := cipher.NewGCMWithRandomNonce(block)
 	return aead
 }
 
-// restoreState leaves directory empty if the archive is missing or corrupt. The jobs are then rebuilt from their marks.
-func restoreState(ctx context.Context, content handoff, directory string) error {
+// restoreState leaves directory empty if the archive is missing or corrupt. The jobs are then rebuilt from their limit
+// records.
+func restoreState(ctx context.Context, content launchConfig, directory string) error {
 	sealed, err := readWorkFile(ctx, content.WorkStore.URL, stateName)
 	archive, openErr := deriveStateCipher(content).Open(nil, nil, sealed, nil)
 	if err != nil || openErr != nil {

@@ -31,10 +31,10 @@ const (
 	selfDeletionLead = time.Minute
 )
 
-// Serve runs on the VM of a coordinator or a standby. It receives its handoff, leads when it is its turn, and deletes
-// its own VM last. pendingJoin is the input that the boot script provides.
+// Serve runs on the VM of a coordinator or a standby. It receives its launchConfig, leads when it is its turn, and
+// deletes its own VM last. pendingJoin is the input that the boot script provides.
 func Serve(ctx context.Context, pendingJoin string, logger *slog.Logger) error {
-	content, err := receiveHandoff(ctx, pendingJoin, os.Stdout)
+	content, err := receiveLaunchConfig(ctx, pendingJoin, os.Stdout)
 	if err != nil {
 		return err
 	}
@@ -180,8 +180,8 @@ func (h *host) saveFinalState(ctx context.Context, jobs []*hopcopyv1.Job) error 
 		if err := coordinator.CheckWorkStoreOwner(saveCtx, url, h.authority.DeriveClusterID()); err != nil {
 			return err
 		}
-		// The coordinator may have failed to write a job's last mark, which clients would take for a lost job.
-		markErr := coordinator.WriteFinalMarks(saveCtx, url, jobs...)
+		// The coordinator may have failed to write a job's last limit record, which clients would take for a lost job.
+		markErr := coordinator.WriteFinalLimitRecords(saveCtx, url, jobs...)
 		return errors.Join(markErr, saveState(saveCtx, h.content, dataDirectory, jobs))
 	})
 }

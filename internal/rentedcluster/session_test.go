@@ -10,8 +10,8 @@ import (
 
 func TestJobWhoseProviderWasDroppedRentsNothing(t *testing.T) {
 	c := newTestCluster(t)
-	mark := buildTestMark(hopcopyv1.JobState_JOB_STATE_PAUSED)
-	writeNextMark(t, c, mark)
+	limitRecord := buildTestLimitRecord(hopcopyv1.JobState_JOB_STATE_PAUSED)
+	writeNextLimitRecord(t, c, limitRecord)
 	for _, action := range []Action{ActionResume, ActionCancel} {
 		order := buildOrder("request", ProfileChoice{}, 1)
 		order.Action, order.Spec = action, nil
@@ -19,6 +19,6 @@ func TestJobWhoseProviderWasDroppedRentsNothing(t *testing.T) {
 		require.ErrorContains(t, c.RunWithConnection(t.Context(), order, nil), "needs a VM in "+sourceRegion)
 	}
 	c.Providers = []string{"aws"}
-	require.ErrorContains(t, c.checkJobProviders(Order{Action: ActionResume}, mark.Job), destinationRegion)
-	require.NoError(t, c.checkJobProviders(Order{Action: ActionCancel}, mark.Job))
+	require.ErrorContains(t, c.checkJobProviders(Order{Action: ActionResume}, limitRecord.Job), destinationRegion)
+	require.NoError(t, c.checkJobProviders(Order{Action: ActionCancel}, limitRecord.Job))
 }

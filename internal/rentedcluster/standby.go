@@ -18,7 +18,7 @@ import (
 const (
 	// mirrorPort leaves cloud.CoordinatorPort closed, so a gateway that looks for a leader pays for no handshake.
 	mirrorPort = cloud.GatewayPort
-	// attachTimeout is how long a standby and its coordinator wait for their connection after the handoff.
+	// attachTimeout is how long a standby and its coordinator wait for their connection after the launch.
 	attachTimeout = time.Minute
 )
 
@@ -31,7 +31,7 @@ type predecessor struct {
 	Credit          rentalCredit
 }
 
-// sharedMemory is what a successor needs besides the records and its handoff.
+// sharedMemory is what a successor needs besides the records and its launchConfig.
 type sharedMemory struct {
 	Credentials credentialSet
 	// Delegations is a result of coordinator.DelegationTable.Export.
@@ -55,7 +55,7 @@ func isCoordinatorNamed(name string) func(pki.Identity) bool {
 	return func(identity pki.Identity) bool { return identity.Role == pki.RoleCoordinator && identity.Name == name }
 }
 
-// dialStandby connects to the VM with name at ipAddress, which has received its handoff.
+// dialStandby connects to the VM with name at ipAddress, which has received its launchConfig.
 func (h *host) dialStandby(ctx context.Context, name, ipAddress string) (conn net.Conn, _ error) {
 	credentials, err := h.issueCredentials(pki.RoleCoordinator)
 	if err != nil {

@@ -27,7 +27,7 @@ const (
 	// minLaterLifetime applies after the first standby, when the job has shown that it is not short.
 	minLaterLifetime   = time.Hour
 	keeperPollInterval = 200 * time.Millisecond
-	// paymentTimeout covers a spend mark. A job that has not paid by then cannot afford the standby for now.
+	// paymentTimeout covers a spend limit record. A job that has not paid by then cannot afford the standby for now.
 	paymentTimeout = 30 * time.Second
 	// The delay before the next standby doubles with each that fails, or is lost before maxRetryDelay has passed.
 	minRetryDelay = time.Second
@@ -271,7 +271,7 @@ func (k *standbyKeeper) startStandby(
 	content.Predecessor = predecessor{h.content.Name, h.content.TerminationTime, k.credit}
 	content.Credentials = h.credentials.getCredentials()
 	content.PrepaidCost, content.ClientID, content.PendingEvents, content.LostName = 0, "", nil, ""
-	if err := sendHandoff(ctx, credentials, joinToken, h.binary, content, h.driver, vm); err != nil {
+	if err := sendLaunchConfig(ctx, credentials, joinToken, h.binary, content, h.driver, vm); err != nil {
 		return vm, nil, err
 	}
 	conn, err := h.dialStandby(ctx, name, vm.Address)

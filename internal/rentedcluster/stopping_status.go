@@ -16,7 +16,7 @@ import (
 // serveStoppingStatus answers heartbeats on the port that the stopped coordinator has closed. During an outage of the
 // work store, the liveness record stays the same, so a command would otherwise classify the VM as hung.
 // closePort is valid also with an error.
-func serveStoppingStatus(content handoff, authority *pki.Authority) (closePort func(), _ error) {
+func serveStoppingStatus(content launchConfig, authority *pki.Authority) (closePort func(), _ error) {
 	status := supervisorStatus{IsStopping: true, HasPendingNotification: content.Supervision.WebhookURL != ""}
 	server := &http.Server{
 		ReadHeaderTimeout: exchangeTimeout,

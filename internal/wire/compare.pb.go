@@ -117,9 +117,9 @@ type ListInventoryResponse struct {
 	// compare.flagUnrecorded, those that have an object without a receipt, which may be a copy from the job's source.
 	MissingObjects []*ReceiptedKeys `protobuf:"bytes,20,rep,name=missing_objects,json=missingObjects,proto3" json:"missing_objects,omitempty"`
 	// The subdirectories that other jobs of the cluster own, as key prefixes.
-	CededPrefixes [][]byte `protobuf:"bytes,21,rep,name=ceded_prefixes,json=cededPrefixes,proto3" json:"ceded_prefixes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DelegatedPrefixes [][]byte `protobuf:"bytes,21,rep,name=delegated_prefixes,json=delegatedPrefixes,proto3" json:"delegated_prefixes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListInventoryResponse) Reset() {
@@ -208,9 +208,9 @@ func (x *ListInventoryResponse) GetMissingObjects() []*ReceiptedKeys {
 	return nil
 }
 
-func (x *ListInventoryResponse) GetCededPrefixes() [][]byte {
+func (x *ListInventoryResponse) GetDelegatedPrefixes() [][]byte {
 	if x != nil {
-		return x.CededPrefixes
+		return x.DelegatedPrefixes
 	}
 	return nil
 }
@@ -1019,7 +1019,7 @@ const file_wire_compare_proto_rawDesc = "" +
 	"startAfter\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04salt\x18\x03 \x01(\x06R\x04salt\x12\x19\n" +
-	"\blast_key\x18\x04 \x01(\fR\alastKey\"\x95\x04\n" +
+	"\blast_key\x18\x04 \x01(\fR\alastKey\"\x9d\x04\n" +
 	"\x15ListInventoryResponse\x12\"\n" +
 	"\ffingerprints\x18\x01 \x01(\fR\ffingerprints\x12\x19\n" +
 	"\blast_key\x18\x02 \x01(\fR\alastKey\x12.\n" +
@@ -1028,8 +1028,8 @@ const file_wire_compare_proto_rawDesc = "" +
 	"\x10newest_run_start\x18\x05 \x01(\x03R\x0enewestRunStart\x12(\n" +
 	"\x10next_receipt_key\x18\x06 \x01(\fR\x0enextReceiptKey\x12+\n" +
 	"\x11fingerprint_flags\x18\a \x03(\rR\x10fingerprintFlags\x12B\n" +
-	"\x0fmissing_objects\x18\x14 \x03(\v2\x19.hopcopy.v1.ReceiptedKeysR\x0emissingObjects\x12%\n" +
-	"\x0eceded_prefixes\x18\x15 \x03(\fR\rcededPrefixes\x1aA\n" +
+	"\x0fmissing_objects\x18\x14 \x03(\v2\x19.hopcopy.v1.ReceiptedKeysR\x0emissingObjects\x12-\n" +
+	"\x12delegated_prefixes\x18\x15 \x03(\fR\x11delegatedPrefixes\x1aA\n" +
 	"\x13DirectoryModesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xe2\x01\n" +

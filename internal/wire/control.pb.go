@@ -909,7 +909,7 @@ func (x *RootHistory) GetJobIds() []string {
 	return nil
 }
 
-// An EnclosingJob cedes a subdirectory of its destination, provided that its sealed listing has no key there.
+// An EnclosingJob delegates a subdirectory of its destination, provided that its sealed listing has no key there.
 type EnclosingJob struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	JobId string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
@@ -2960,7 +2960,8 @@ type FinishTask struct {
 	HasDeferrals bool `protobuf:"varint,362,opt,name=has_deferrals,json=hasDeferrals,proto3" json:"has_deferrals,omitempty"`
 	// Without complete: the segments whose receipts the task counts, because no finished task has.
 	InterruptedSegmentIndexes []uint64 `protobuf:"varint,23,rep,packed,name=interrupted_segment_indexes,json=interruptedSegmentIndexes,proto3" json:"interrupted_segment_indexes,omitempty"`
-	// Without complete: if not 0, the task instead counts all receipts of this earlier pass, whose counts stem from a mark.
+	// Without complete: if not 0, the task instead counts all receipts of this earlier pass, whose counts stem from a
+	// spend limit record.
 	RecountedPass uint32 `protobuf:"varint,24,opt,name=recounted_pass,json=recountedPass,proto3" json:"recounted_pass,omitempty"`
 	// The part of the work that this task does. Unset means all of it.
 	Scan          *ScanTask `protobuf:"bytes,400,opt,name=scan,proto3" json:"scan,omitempty"`

@@ -593,7 +593,7 @@ type StatusReport struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Covers every queried chunk, including those that the gateway has never seen.
-	Holdings []*ChunkHolding `protobuf:"bytes,2,rep,name=holdings,proto3" json:"holdings,omitempty"`
+	ChunkStates []*ChunkState `protobuf:"bytes,2,rep,name=chunk_states,json=chunkStates,proto3" json:"chunk_states,omitempty"`
 	// The regions to which the gateway's links are slow or cut.
 	SlowRegions   []string `protobuf:"bytes,3,rep,name=slow_regions,json=slowRegions,proto3" json:"slow_regions,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -637,9 +637,9 @@ func (x *StatusReport) GetSequence() uint64 {
 	return 0
 }
 
-func (x *StatusReport) GetHoldings() []*ChunkHolding {
+func (x *StatusReport) GetChunkStates() []*ChunkState {
 	if x != nil {
-		return x.Holdings
+		return x.ChunkStates
 	}
 	return nil
 }
@@ -651,8 +651,8 @@ func (x *StatusReport) GetSlowRegions() []string {
 	return nil
 }
 
-// A ChunkHolding is the state that several chunks have at one gateway.
-type ChunkHolding struct {
+// A ChunkState is the state that several chunks have at one gateway.
+type ChunkState struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	ChunkIds []byte                 `protobuf:"bytes,1,opt,name=chunk_ids,json=chunkIds,proto3" json:"chunk_ids,omitempty"`
 	// Destinations for which the chunk is queued, being sent or being handled.
@@ -669,20 +669,20 @@ type ChunkHolding struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ChunkHolding) Reset() {
-	*x = ChunkHolding{}
+func (x *ChunkState) Reset() {
+	*x = ChunkState{}
 	mi := &file_wire_overlay_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ChunkHolding) String() string {
+func (x *ChunkState) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ChunkHolding) ProtoMessage() {}
+func (*ChunkState) ProtoMessage() {}
 
-func (x *ChunkHolding) ProtoReflect() protoreflect.Message {
+func (x *ChunkState) ProtoReflect() protoreflect.Message {
 	mi := &file_wire_overlay_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -694,54 +694,54 @@ func (x *ChunkHolding) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ChunkHolding.ProtoReflect.Descriptor instead.
-func (*ChunkHolding) Descriptor() ([]byte, []int) {
+// Deprecated: Use ChunkState.ProtoReflect.Descriptor instead.
+func (*ChunkState) Descriptor() ([]byte, []int) {
 	return file_wire_overlay_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *ChunkHolding) GetChunkIds() []byte {
+func (x *ChunkState) GetChunkIds() []byte {
 	if x != nil {
 		return x.ChunkIds
 	}
 	return nil
 }
 
-func (x *ChunkHolding) GetPendingMask() uint32 {
+func (x *ChunkState) GetPendingMask() uint32 {
 	if x != nil {
 		return x.PendingMask
 	}
 	return 0
 }
 
-func (x *ChunkHolding) GetAcknowledgedMask() uint32 {
+func (x *ChunkState) GetAcknowledgedMask() uint32 {
 	if x != nil {
 		return x.AcknowledgedMask
 	}
 	return 0
 }
 
-func (x *ChunkHolding) GetRetained() bool {
+func (x *ChunkState) GetRetained() bool {
 	if x != nil {
 		return x.Retained
 	}
 	return false
 }
 
-func (x *ChunkHolding) GetGeneration() uint32 {
+func (x *ChunkState) GetGeneration() uint32 {
 	if x != nil {
 		return x.Generation
 	}
 	return 0
 }
 
-func (x *ChunkHolding) GetDelayedMask() uint32 {
+func (x *ChunkState) GetDelayedMask() uint32 {
 	if x != nil {
 		return x.DelayedMask
 	}
 	return 0
 }
 
-func (x *ChunkHolding) GetPartlySent() bool {
+func (x *ChunkState) GetPartlySent() bool {
 	if x != nil {
 		return x.PartlySent
 	}
@@ -1249,12 +1249,13 @@ const file_wire_overlay_proto_rawDesc = "" +
 	"\rreturn_relays\x18\x03 \x01(\v2\x16.hopcopy.v1.RegionPathR\freturnRelays\x1a;\n" +
 	"\rChunkIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x83\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x88\x01\n" +
 	"\fStatusReport\x12\x1a\n" +
-	"\bsequence\x18\x01 \x01(\x04R\bsequence\x124\n" +
-	"\bholdings\x18\x02 \x03(\v2\x18.hopcopy.v1.ChunkHoldingR\bholdings\x12!\n" +
-	"\fslow_regions\x18\x03 \x03(\tR\vslowRegions\"\xfb\x01\n" +
-	"\fChunkHolding\x12\x1b\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x129\n" +
+	"\fchunk_states\x18\x02 \x03(\v2\x16.hopcopy.v1.ChunkStateR\vchunkStates\x12!\n" +
+	"\fslow_regions\x18\x03 \x03(\tR\vslowRegions\"\xf9\x01\n" +
+	"\n" +
+	"ChunkState\x12\x1b\n" +
 	"\tchunk_ids\x18\x01 \x01(\fR\bchunkIds\x12!\n" +
 	"\fpending_mask\x18\x02 \x01(\rR\vpendingMask\x12+\n" +
 	"\x11acknowledged_mask\x18\x03 \x01(\rR\x10acknowledgedMask\x12\x1a\n" +
@@ -1333,7 +1334,7 @@ var file_wire_overlay_proto_goTypes = []any{
 	(*ChunkResult)(nil),       // 4: hopcopy.v1.ChunkResult
 	(*StatusQuery)(nil),       // 5: hopcopy.v1.StatusQuery
 	(*StatusReport)(nil),      // 6: hopcopy.v1.StatusReport
-	(*ChunkHolding)(nil),      // 7: hopcopy.v1.ChunkHolding
+	(*ChunkState)(nil),        // 7: hopcopy.v1.ChunkState
 	(*DelayNotice)(nil),       // 8: hopcopy.v1.DelayNotice
 	(*CancelOrder)(nil),       // 9: hopcopy.v1.CancelOrder
 	(*ResendOrder)(nil),       // 10: hopcopy.v1.ResendOrder
@@ -1361,7 +1362,7 @@ var file_wire_overlay_proto_depIdxs = []int32{
 	0,  // 12: hopcopy.v1.ChunkResult.outcome:type_name -> hopcopy.v1.ChunkOutcome
 	16, // 13: hopcopy.v1.StatusQuery.chunk_ids:type_name -> hopcopy.v1.StatusQuery.ChunkIdsEntry
 	17, // 14: hopcopy.v1.StatusQuery.return_relays:type_name -> hopcopy.v1.RegionPath
-	7,  // 15: hopcopy.v1.StatusReport.holdings:type_name -> hopcopy.v1.ChunkHolding
+	7,  // 15: hopcopy.v1.StatusReport.chunk_states:type_name -> hopcopy.v1.ChunkState
 	1,  // 16: hopcopy.v1.OverlayCallStatus.state:type_name -> hopcopy.v1.OverlayCallState
 	17, // [17:17] is the sub-list for method output_type
 	17, // [17:17] is the sub-list for method input_type

@@ -209,7 +209,7 @@ func (GatewayStatus) EnumDescriptor() ([]byte, []int) {
 	return file_wire_state_proto_rawDescGZIP(), []int{2}
 }
 
-// Mark is a job's high-water mark, written to the work store. It suffices to rebuild the job.
+// A SpendLimitRecord is a bound on a job's spend, written to the work store. It suffices to rebuild the job.
 // A wait passes through these stages in order. A probe or a retry that fails returns to WAIT_STAGE_RELEASED.
 type WaitStage int32
 
@@ -266,7 +266,7 @@ func (WaitStage) EnumDescriptor() ([]byte, []int) {
 	return file_wire_state_proto_rawDescGZIP(), []int{3}
 }
 
-// Record is the envelope of every replicated value and of every mark in the work store.
+// Record is the envelope of every replicated value and of every limit record in the work store.
 type Record struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
@@ -276,7 +276,7 @@ type Record struct {
 	//	*Record_Progress
 	//	*Record_Gateway
 	//	*Record_Segment
-	//	*Record_Mark
+	//	*Record_LimitRecord
 	//	*Record_Control
 	//	*Record_Batch
 	//	*Record_Details
@@ -365,10 +365,10 @@ func (x *Record) GetSegment() *SegmentRecord {
 	return nil
 }
 
-func (x *Record) GetMark() *Mark {
+func (x *Record) GetLimitRecord() *SpendLimitRecord {
 	if x != nil {
-		if x, ok := x.Kind.(*Record_Mark); ok {
-			return x.Mark
+		if x, ok := x.Kind.(*Record_LimitRecord); ok {
+			return x.LimitRecord
 		}
 	}
 	return nil
@@ -421,8 +421,8 @@ type Record_Segment struct {
 	Segment *SegmentRecord `protobuf:"bytes,5,opt,name=segment,proto3,oneof"`
 }
 
-type Record_Mark struct {
-	Mark *Mark `protobuf:"bytes,6,opt,name=mark,proto3,oneof"`
+type Record_LimitRecord struct {
+	LimitRecord *SpendLimitRecord `protobuf:"bytes,6,opt,name=limit_record,json=limitRecord,proto3,oneof"`
 }
 
 type Record_Control struct {
@@ -445,7 +445,7 @@ func (*Record_Gateway) isRecord_Kind() {}
 
 func (*Record_Segment) isRecord_Kind() {}
 
-func (*Record_Mark) isRecord_Kind() {}
+func (*Record_LimitRecord) isRecord_Kind() {}
 
 func (*Record_Control) isRecord_Kind() {}
 
@@ -744,11 +744,13 @@ type JobRecord struct {
 	CompletedMask uint32 `protobuf:"varint,121,opt,name=completed_mask,json=completedMask,proto3" json:"completed_mask,omitempty"`
 	// No pass omits a destination until the job is resumed.
 	ListsAllDestinations bool `protobuf:"varint,122,opt,name=lists_all_destinations,json=listsAllDestinations,proto3" json:"lists_all_destinations,omitempty"`
-	// The commands that have changed the job since its creation. Each is acknowledged once a durable mark counts it.
+	// The commands that have changed the job since its creation. Each is acknowledged once a durable limit record counts
+	// it.
 	CommandCount uint64 `protobuf:"varint,150,opt,name=command_count,json=commandCount,proto3" json:"command_count,omitempty"`
 	// The cap before the monthly budget lowered it, or zero. A resume restores it.
 	UnloweredMaxCost int64 `protobuf:"varint,151,opt,name=unlowered_max_cost,json=unloweredMaxCost,proto3" json:"unlowered_max_cost,omitempty"`
-	// The active state that clients see until a durable mark records the state of a stopped job. Otherwise unspecified.
+	// The active state that clients see until a durable limit record records the state of a stopped job. Otherwise
+	// unspecified.
 	StateBeforeStop v1.JobState `protobuf:"varint,152,opt,name=state_before_stop,json=stateBeforeStop,proto3,enum=hopcopy.v1.JobState" json:"state_before_stop,omitempty"`
 	// No gateway claims a destination before the job's first task. Unset for a job that an earlier release created.
 	DefersClaims bool `protobuf:"varint,153,opt,name=defers_claims,json=defersClaims,proto3" json:"defers_claims,omitempty"`
@@ -1459,24 +1461,24 @@ type ProgressRecord struct {
 	PacedTaskLimit float64 `protobuf:"fixed64,740,opt,name=paced_task_limit,json=pacedTaskLimit,proto3" json:"paced_task_limit,omitempty"`
 	// The spend of closed accounts and forfeited money.
 	ClosedSpend int64 `protobuf:"varint,1,opt,name=closed_spend,json=closedSpend,proto3" json:"closed_spend,omitempty"`
-	// The difference between the stored mark and the state that a new leader loaded.
-	UnverifiedSpend int64         `protobuf:"varint,2,opt,name=unverified_spend,json=unverifiedSpend,proto3" json:"unverified_spend,omitempty"`
-	MarkSequence    uint64        `protobuf:"varint,3,opt,name=mark_sequence,json=markSequence,proto3" json:"mark_sequence,omitempty"`
-	TopologyEpoch   uint64        `protobuf:"varint,4,opt,name=topology_epoch,json=topologyEpoch,proto3" json:"topology_epoch,omitempty"`
-	LastTaskId      uint64        `protobuf:"varint,5,opt,name=last_task_id,json=lastTaskId,proto3" json:"last_task_id,omitempty"`
-	Pass            *PassProgress `protobuf:"bytes,6,opt,name=pass,proto3" json:"pass,omitempty"`
+	// The difference between the stored limit record and the state that a new leader loaded.
+	UnverifiedSpend     int64         `protobuf:"varint,2,opt,name=unverified_spend,json=unverifiedSpend,proto3" json:"unverified_spend,omitempty"`
+	LimitRecordSequence uint64        `protobuf:"varint,3,opt,name=limit_record_sequence,json=limitRecordSequence,proto3" json:"limit_record_sequence,omitempty"`
+	TopologyEpoch       uint64        `protobuf:"varint,4,opt,name=topology_epoch,json=topologyEpoch,proto3" json:"topology_epoch,omitempty"`
+	LastTaskId          uint64        `protobuf:"varint,5,opt,name=last_task_id,json=lastTaskId,proto3" json:"last_task_id,omitempty"`
+	Pass                *PassProgress `protobuf:"bytes,6,opt,name=pass,proto3" json:"pass,omitempty"`
 	// Sums of the Report counters of all gateways.
-	PayloadBytes    int64 `protobuf:"varint,7,opt,name=payload_bytes,json=payloadBytes,proto3" json:"payload_bytes,omitempty"`
-	WireBytes       int64 `protobuf:"varint,8,opt,name=wire_bytes,json=wireBytes,proto3" json:"wire_bytes,omitempty"`
-	TranscodedBytes int64 `protobuf:"varint,90,opt,name=transcoded_bytes,json=transcodedBytes,proto3" json:"transcoded_bytes,omitempty"`
-	ResentBytes     int64 `protobuf:"varint,9,opt,name=resent_bytes,json=resentBytes,proto3" json:"resent_bytes,omitempty"`
-	ResentCost      int64 `protobuf:"varint,10,opt,name=resent_cost,json=resentCost,proto3" json:"resent_cost,omitempty"`
-	MarkAmount      int64 `protobuf:"varint,11,opt,name=mark_amount,json=markAmount,proto3" json:"mark_amount,omitempty"`
+	PayloadBytes      int64 `protobuf:"varint,7,opt,name=payload_bytes,json=payloadBytes,proto3" json:"payload_bytes,omitempty"`
+	WireBytes         int64 `protobuf:"varint,8,opt,name=wire_bytes,json=wireBytes,proto3" json:"wire_bytes,omitempty"`
+	TranscodedBytes   int64 `protobuf:"varint,90,opt,name=transcoded_bytes,json=transcodedBytes,proto3" json:"transcoded_bytes,omitempty"`
+	ResentBytes       int64 `protobuf:"varint,9,opt,name=resent_bytes,json=resentBytes,proto3" json:"resent_bytes,omitempty"`
+	ResentCost        int64 `protobuf:"varint,10,opt,name=resent_cost,json=resentCost,proto3" json:"resent_cost,omitempty"`
+	LimitRecordAmount int64 `protobuf:"varint,11,opt,name=limit_record_amount,json=limitRecordAmount,proto3" json:"limit_record_amount,omitempty"`
 	// The most that lost records can have reported as spent, if the gateways did not confirm the restored ones in time.
 	SpendFloor int64 `protobuf:"varint,12,opt,name=spend_floor,json=spendFloor,proto3" json:"spend_floor,omitempty"`
-	// The settled spend includes the requests of one spend mark, which is kept for the job's terminal outcome.
-	HasFinalMark bool `protobuf:"varint,13,opt,name=has_final_mark,json=hasFinalMark,proto3" json:"has_final_mark,omitempty"`
-	// As Mark.staged_bytes, at the start of this pass.
+	// The settled spend includes the requests of one spend limit record, which is kept for the job's terminal outcome.
+	HasFinalLimitRecord bool `protobuf:"varint,13,opt,name=has_final_limit_record,json=hasFinalLimitRecord,proto3" json:"has_final_limit_record,omitempty"`
+	// As SpendLimitRecord.staged_bytes, at the start of this pass.
 	EarlierStagedBytes int64 `protobuf:"varint,14,opt,name=earlier_staged_bytes,json=earlierStagedBytes,proto3" json:"earlier_staged_bytes,omitempty"`
 	// The newest declared loss of the work store that the spend accounts for, or zero.
 	WorkStoreLossUnixNanos int64      `protobuf:"varint,17,opt,name=work_store_loss_unix_nanos,json=workStoreLossUnixNanos,proto3" json:"work_store_loss_unix_nanos,omitempty"`
@@ -1538,9 +1540,9 @@ func (x *ProgressRecord) GetUnverifiedSpend() int64 {
 	return 0
 }
 
-func (x *ProgressRecord) GetMarkSequence() uint64 {
+func (x *ProgressRecord) GetLimitRecordSequence() uint64 {
 	if x != nil {
-		return x.MarkSequence
+		return x.LimitRecordSequence
 	}
 	return 0
 }
@@ -1601,9 +1603,9 @@ func (x *ProgressRecord) GetResentCost() int64 {
 	return 0
 }
 
-func (x *ProgressRecord) GetMarkAmount() int64 {
+func (x *ProgressRecord) GetLimitRecordAmount() int64 {
 	if x != nil {
-		return x.MarkAmount
+		return x.LimitRecordAmount
 	}
 	return 0
 }
@@ -1615,9 +1617,9 @@ func (x *ProgressRecord) GetSpendFloor() int64 {
 	return 0
 }
 
-func (x *ProgressRecord) GetHasFinalMark() bool {
+func (x *ProgressRecord) GetHasFinalLimitRecord() bool {
 	if x != nil {
-		return x.HasFinalMark
+		return x.HasFinalLimitRecord
 	}
 	return false
 }
@@ -2868,10 +2870,10 @@ func (x *WaitRecord) GetIsScheduled() bool {
 	return false
 }
 
-type Mark struct {
+type SpendLimitRecord struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// The job commits no more than this until a mark with a higher sequence is durable.
+	// The job commits no more than this until a limit record with a higher sequence is durable.
 	Amount             int64       `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
 	Job                *v1.Job     `protobuf:"bytes,3,opt,name=job,proto3" json:"job,omitempty"`
 	ChunkBytes         int64       `protobuf:"varint,4,opt,name=chunk_bytes,json=chunkBytes,proto3" json:"chunk_bytes,omitempty"`
@@ -2891,7 +2893,7 @@ type Mark struct {
 	// As in JobRecord.
 	PendingNotifications [][]byte `protobuf:"bytes,14,rep,name=pending_notifications,json=pendingNotifications,proto3" json:"pending_notifications,omitempty"`
 	// As in ProgressRecord.
-	HasFinalMark bool `protobuf:"varint,15,opt,name=has_final_mark,json=hasFinalMark,proto3" json:"has_final_mark,omitempty"`
+	HasFinalLimitRecord bool `protobuf:"varint,15,opt,name=has_final_limit_record,json=hasFinalLimitRecord,proto3" json:"has_final_limit_record,omitempty"`
 	// The pass that the counters of job belong to, whose own pass is the current one. Zero in earlier releases.
 	ReportedPass uint32 `protobuf:"varint,16,opt,name=reported_pass,json=reportedPass,proto3" json:"reported_pass,omitempty"`
 	// A bound on the staged parts of incomplete objects, which a new listing counts as missing.
@@ -2910,20 +2912,20 @@ type Mark struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Mark) Reset() {
-	*x = Mark{}
+func (x *SpendLimitRecord) Reset() {
+	*x = SpendLimitRecord{}
 	mi := &file_wire_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Mark) String() string {
+func (x *SpendLimitRecord) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Mark) ProtoMessage() {}
+func (*SpendLimitRecord) ProtoMessage() {}
 
-func (x *Mark) ProtoReflect() protoreflect.Message {
+func (x *SpendLimitRecord) ProtoReflect() protoreflect.Message {
 	mi := &file_wire_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2935,173 +2937,173 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Mark.ProtoReflect.Descriptor instead.
-func (*Mark) Descriptor() ([]byte, []int) {
+// Deprecated: Use SpendLimitRecord.ProtoReflect.Descriptor instead.
+func (*SpendLimitRecord) Descriptor() ([]byte, []int) {
 	return file_wire_state_proto_rawDescGZIP(), []int{21}
 }
 
-func (x *Mark) GetSequence() uint64 {
+func (x *SpendLimitRecord) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
 	}
 	return 0
 }
 
-func (x *Mark) GetAmount() int64 {
+func (x *SpendLimitRecord) GetAmount() int64 {
 	if x != nil {
 		return x.Amount
 	}
 	return 0
 }
 
-func (x *Mark) GetJob() *v1.Job {
+func (x *SpendLimitRecord) GetJob() *v1.Job {
 	if x != nil {
 		return x.Job
 	}
 	return nil
 }
 
-func (x *Mark) GetChunkBytes() int64 {
+func (x *SpendLimitRecord) GetChunkBytes() int64 {
 	if x != nil {
 		return x.ChunkBytes
 	}
 	return 0
 }
 
-func (x *Mark) GetMinPartBytes() int64 {
+func (x *SpendLimitRecord) GetMinPartBytes() int64 {
 	if x != nil {
 		return x.MinPartBytes
 	}
 	return 0
 }
 
-func (x *Mark) GetHasSourceRevisions() bool {
+func (x *SpendLimitRecord) GetHasSourceRevisions() bool {
 	if x != nil {
 		return x.HasSourceRevisions
 	}
 	return false
 }
 
-func (x *Mark) GetIsAdmitted() bool {
+func (x *SpendLimitRecord) GetIsAdmitted() bool {
 	if x != nil {
 		return x.IsAdmitted
 	}
 	return false
 }
 
-func (x *Mark) GetOutcome() v1.JobState {
+func (x *SpendLimitRecord) GetOutcome() v1.JobState {
 	if x != nil {
 		return x.Outcome
 	}
 	return v1.JobState(0)
 }
 
-func (x *Mark) GetStopCause() StopCause {
+func (x *SpendLimitRecord) GetStopCause() StopCause {
 	if x != nil {
 		return x.StopCause
 	}
 	return StopCause_STOP_CAUSE_UNSPECIFIED
 }
 
-func (x *Mark) GetRemainingCost() int64 {
+func (x *SpendLimitRecord) GetRemainingCost() int64 {
 	if x != nil {
 		return x.RemainingCost
 	}
 	return 0
 }
 
-func (x *Mark) GetFirstListingCost() int64 {
+func (x *SpendLimitRecord) GetFirstListingCost() int64 {
 	if x != nil {
 		return x.FirstListingCost
 	}
 	return 0
 }
 
-func (x *Mark) GetCommandCount() uint64 {
+func (x *SpendLimitRecord) GetCommandCount() uint64 {
 	if x != nil {
 		return x.CommandCount
 	}
 	return 0
 }
 
-func (x *Mark) GetRequestIds() []string {
+func (x *SpendLimitRecord) GetRequestIds() []string {
 	if x != nil {
 		return x.RequestIds
 	}
 	return nil
 }
 
-func (x *Mark) GetRequestSpecHashes() map[string]uint64 {
+func (x *SpendLimitRecord) GetRequestSpecHashes() map[string]uint64 {
 	if x != nil {
 		return x.RequestSpecHashes
 	}
 	return nil
 }
 
-func (x *Mark) GetUnloweredMaxCost() int64 {
+func (x *SpendLimitRecord) GetUnloweredMaxCost() int64 {
 	if x != nil {
 		return x.UnloweredMaxCost
 	}
 	return 0
 }
 
-func (x *Mark) GetPendingNotifications() [][]byte {
+func (x *SpendLimitRecord) GetPendingNotifications() [][]byte {
 	if x != nil {
 		return x.PendingNotifications
 	}
 	return nil
 }
 
-func (x *Mark) GetHasFinalMark() bool {
+func (x *SpendLimitRecord) GetHasFinalLimitRecord() bool {
 	if x != nil {
-		return x.HasFinalMark
+		return x.HasFinalLimitRecord
 	}
 	return false
 }
 
-func (x *Mark) GetReportedPass() uint32 {
+func (x *SpendLimitRecord) GetReportedPass() uint32 {
 	if x != nil {
 		return x.ReportedPass
 	}
 	return 0
 }
 
-func (x *Mark) GetStagedBytes() int64 {
+func (x *SpendLimitRecord) GetStagedBytes() int64 {
 	if x != nil {
 		return x.StagedBytes
 	}
 	return 0
 }
 
-func (x *Mark) GetDestinationGateways() []*Peer {
+func (x *SpendLimitRecord) GetDestinationGateways() []*Peer {
 	if x != nil {
 		return x.DestinationGateways
 	}
 	return nil
 }
 
-func (x *Mark) GetSourceFingerprint() uint64 {
+func (x *SpendLimitRecord) GetSourceFingerprint() uint64 {
 	if x != nil && x.SourceFingerprint != nil {
 		return *x.SourceFingerprint
 	}
 	return 0
 }
 
-func (x *Mark) GetWorkStoreLossUnixNanos() int64 {
+func (x *SpendLimitRecord) GetWorkStoreLossUnixNanos() int64 {
 	if x != nil {
 		return x.WorkStoreLossUnixNanos
 	}
 	return 0
 }
 
-func (x *Mark) GetVerification() *VerifyScan {
+func (x *SpendLimitRecord) GetVerification() *VerifyScan {
 	if x != nil {
 		return x.Verification
 	}
 	return nil
 }
 
-func (x *Mark) GetAnsweredMask() uint64 {
+func (x *SpendLimitRecord) GetAnsweredMask() uint64 {
 	if x != nil {
 		return x.AnsweredMask
 	}
@@ -3113,14 +3115,14 @@ var File_wire_state_proto protoreflect.FileDescriptor
 const file_wire_state_proto_rawDesc = "" +
 	"\n" +
 	"\x10wire/state.proto\x12\n" +
-	"hopcopy.v1\x1a\x15wire/checkpoint.proto\x1a\x12wire/control.proto\x1a\x0fwire/scan.proto\x1a\x10wire/shard.proto\x1a\x18hopcopy/v1/archive.proto\x1a\x14hopcopy/v1/job.proto\x1a\x18hopcopy/v1/monitor.proto\x1a\x15hopcopy/v1/wait.proto\"\xd5\x03\n" +
+	"hopcopy.v1\x1a\x15wire/checkpoint.proto\x1a\x12wire/control.proto\x1a\x0fwire/scan.proto\x1a\x10wire/shard.proto\x1a\x18hopcopy/v1/archive.proto\x1a\x14hopcopy/v1/job.proto\x1a\x18hopcopy/v1/monitor.proto\x1a\x15hopcopy/v1/wait.proto\"\xf0\x03\n" +
 	"\x06Record\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12)\n" +
 	"\x03job\x18\x02 \x01(\v2\x15.hopcopy.v1.JobRecordH\x00R\x03job\x128\n" +
 	"\bprogress\x18\x03 \x01(\v2\x1a.hopcopy.v1.ProgressRecordH\x00R\bprogress\x125\n" +
 	"\agateway\x18\x04 \x01(\v2\x19.hopcopy.v1.GatewayRecordH\x00R\agateway\x125\n" +
-	"\asegment\x18\x05 \x01(\v2\x19.hopcopy.v1.SegmentRecordH\x00R\asegment\x12&\n" +
-	"\x04mark\x18\x06 \x01(\v2\x10.hopcopy.v1.MarkH\x00R\x04mark\x125\n" +
+	"\asegment\x18\x05 \x01(\v2\x19.hopcopy.v1.SegmentRecordH\x00R\asegment\x12A\n" +
+	"\flimit_record\x18\x06 \x01(\v2\x1c.hopcopy.v1.SpendLimitRecordH\x00R\vlimitRecord\x125\n" +
 	"\acontrol\x18\a \x01(\v2\x19.hopcopy.v1.ControlRecordH\x00R\acontrol\x121\n" +
 	"\x05batch\x18\b \x01(\v2\x19.hopcopy.v1.FinishedBatchH\x00R\x05batch\x127\n" +
 	"\adetails\x18\t \x01(\v2\x1b.hopcopy.v1.FinishedDetailsH\x00R\adetailsB\x06\n" +
@@ -3242,12 +3244,12 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x04gbps\x18\x02 \x01(\x01R\x04gbps\"T\n" +
 	"\fLinkEstimate\x12$\n" +
 	"\x04link\x18\x01 \x01(\v2\x10.hopcopy.v1.LinkR\x04link\x12\x1e\n" +
-	"\vgbps_per_vm\x18\x02 \x01(\x01R\tgbpsPerVm\"\xaf\x06\n" +
+	"\vgbps_per_vm\x18\x02 \x01(\x01R\tgbpsPerVm\"\xdc\x06\n" +
 	"\x0eProgressRecord\x12)\n" +
 	"\x10paced_task_limit\x18\xe4\x05 \x01(\x01R\x0epacedTaskLimit\x12!\n" +
 	"\fclosed_spend\x18\x01 \x01(\x03R\vclosedSpend\x12)\n" +
-	"\x10unverified_spend\x18\x02 \x01(\x03R\x0funverifiedSpend\x12#\n" +
-	"\rmark_sequence\x18\x03 \x01(\x04R\fmarkSequence\x12%\n" +
+	"\x10unverified_spend\x18\x02 \x01(\x03R\x0funverifiedSpend\x122\n" +
+	"\x15limit_record_sequence\x18\x03 \x01(\x04R\x13limitRecordSequence\x12%\n" +
 	"\x0etopology_epoch\x18\x04 \x01(\x04R\rtopologyEpoch\x12 \n" +
 	"\flast_task_id\x18\x05 \x01(\x04R\n" +
 	"lastTaskId\x12,\n" +
@@ -3259,12 +3261,11 @@ const file_wire_state_proto_rawDesc = "" +
 	"\fresent_bytes\x18\t \x01(\x03R\vresentBytes\x12\x1f\n" +
 	"\vresent_cost\x18\n" +
 	" \x01(\x03R\n" +
-	"resentCost\x12\x1f\n" +
-	"\vmark_amount\x18\v \x01(\x03R\n" +
-	"markAmount\x12\x1f\n" +
+	"resentCost\x12.\n" +
+	"\x13limit_record_amount\x18\v \x01(\x03R\x11limitRecordAmount\x12\x1f\n" +
 	"\vspend_floor\x18\f \x01(\x03R\n" +
-	"spendFloor\x12$\n" +
-	"\x0ehas_final_mark\x18\r \x01(\bR\fhasFinalMark\x120\n" +
+	"spendFloor\x123\n" +
+	"\x16has_final_limit_record\x18\r \x01(\bR\x13hasFinalLimitRecord\x120\n" +
 	"\x14earlier_staged_bytes\x18\x0e \x01(\x03R\x12earlierStagedBytes\x12:\n" +
 	"\x1awork_store_loss_unix_nanos\x18\x11 \x01(\x03R\x16workStoreLossUnixNanos\x124\n" +
 	"\n" +
@@ -3403,8 +3404,8 @@ const file_wire_state_proto_rawDesc = "" +
 	" \x01(\x03R\vexemptNanos\x12!\n" +
 	"\fis_announced\x18\v \x01(\bR\visAnnounced\x12!\n" +
 	"\fhas_answered\x18\f \x01(\bR\vhasAnswered\x12!\n" +
-	"\fis_scheduled\x18\r \x01(\bR\visScheduled\"\x9d\t\n" +
-	"\x04Mark\x12\x1a\n" +
+	"\fis_scheduled\x18\r \x01(\bR\visScheduled\"\xc4\t\n" +
+	"\x10SpendLimitRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\x12!\n" +
 	"\x03job\x18\x03 \x01(\v2\x0f.hopcopy.v1.JobR\x03job\x12\x1f\n" +
@@ -3422,11 +3423,11 @@ const file_wire_state_proto_rawDesc = "" +
 	"\rcommand_count\x18\n" +
 	" \x01(\x04R\fcommandCount\x12\x1f\n" +
 	"\vrequest_ids\x18\v \x03(\tR\n" +
-	"requestIds\x12W\n" +
-	"\x13request_spec_hashes\x18\f \x03(\v2'.hopcopy.v1.Mark.RequestSpecHashesEntryR\x11requestSpecHashes\x12,\n" +
+	"requestIds\x12c\n" +
+	"\x13request_spec_hashes\x18\f \x03(\v23.hopcopy.v1.SpendLimitRecord.RequestSpecHashesEntryR\x11requestSpecHashes\x12,\n" +
 	"\x12unlowered_max_cost\x18\r \x01(\x03R\x10unloweredMaxCost\x123\n" +
-	"\x15pending_notifications\x18\x0e \x03(\fR\x14pendingNotifications\x12$\n" +
-	"\x0ehas_final_mark\x18\x0f \x01(\bR\fhasFinalMark\x12#\n" +
+	"\x15pending_notifications\x18\x0e \x03(\fR\x14pendingNotifications\x123\n" +
+	"\x16has_final_limit_record\x18\x0f \x01(\bR\x13hasFinalLimitRecord\x12#\n" +
 	"\rreported_pass\x18\x10 \x01(\rR\freportedPass\x12!\n" +
 	"\fstaged_bytes\x18\x11 \x01(\x03R\vstagedBytes\x12C\n" +
 	"\x14destination_gateways\x18P \x03(\v2\x10.hopcopy.v1.PeerR\x13destinationGateways\x122\n" +
@@ -3505,7 +3506,7 @@ var file_wire_state_proto_goTypes = []any{
 	(*VMBilling)(nil),         // 22: hopcopy.v1.VMBilling
 	(*SegmentRecord)(nil),     // 23: hopcopy.v1.SegmentRecord
 	(*WaitRecord)(nil),        // 24: hopcopy.v1.WaitRecord
-	(*Mark)(nil),              // 25: hopcopy.v1.Mark
+	(*SpendLimitRecord)(nil),  // 25: hopcopy.v1.SpendLimitRecord
 	nil,                       // 26: hopcopy.v1.FinishedBatch.MonthlyCommitmentsEntry
 	nil,                       // 27: hopcopy.v1.FinishedBatch.MonthlySpendEntry
 	nil,                       // 28: hopcopy.v1.JobRecord.RequestSpecHashesEntry
@@ -3515,7 +3516,7 @@ var file_wire_state_proto_goTypes = []any{
 	nil,                       // 32: hopcopy.v1.TierUsage.LinkDiscountsEntry
 	nil,                       // 33: hopcopy.v1.TierUsage.PriorPoolBytesEntry
 	nil,                       // 34: hopcopy.v1.DestinationTotals.InterruptedCountsEntry
-	nil,                       // 35: hopcopy.v1.Mark.RequestSpecHashesEntry
+	nil,                       // 35: hopcopy.v1.SpendLimitRecord.RequestSpecHashesEntry
 	(*v1.Job)(nil),            // 36: hopcopy.v1.Job
 	(v1.JobState)(0),          // 37: hopcopy.v1.JobState
 	(*Pass)(nil),              // 38: hopcopy.v1.Pass
@@ -3544,7 +3545,7 @@ var file_wire_state_proto_depIdxs = []int32{
 	14, // 1: hopcopy.v1.Record.progress:type_name -> hopcopy.v1.ProgressRecord
 	19, // 2: hopcopy.v1.Record.gateway:type_name -> hopcopy.v1.GatewayRecord
 	23, // 3: hopcopy.v1.Record.segment:type_name -> hopcopy.v1.SegmentRecord
-	25, // 4: hopcopy.v1.Record.mark:type_name -> hopcopy.v1.Mark
+	25, // 4: hopcopy.v1.Record.limit_record:type_name -> hopcopy.v1.SpendLimitRecord
 	11, // 5: hopcopy.v1.Record.control:type_name -> hopcopy.v1.ControlRecord
 	5,  // 6: hopcopy.v1.Record.batch:type_name -> hopcopy.v1.FinishedBatch
 	6,  // 7: hopcopy.v1.Record.details:type_name -> hopcopy.v1.FinishedDetails
@@ -3607,12 +3608,12 @@ var file_wire_state_proto_depIdxs = []int32{
 	56, // 64: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
 	57, // 65: hopcopy.v1.WaitRecord.cause:type_name -> hopcopy.v1.WaitCause
 	3,  // 66: hopcopy.v1.WaitRecord.stage:type_name -> hopcopy.v1.WaitStage
-	36, // 67: hopcopy.v1.Mark.job:type_name -> hopcopy.v1.Job
-	37, // 68: hopcopy.v1.Mark.outcome:type_name -> hopcopy.v1.JobState
-	1,  // 69: hopcopy.v1.Mark.stop_cause:type_name -> hopcopy.v1.StopCause
-	35, // 70: hopcopy.v1.Mark.request_spec_hashes:type_name -> hopcopy.v1.Mark.RequestSpecHashesEntry
-	39, // 71: hopcopy.v1.Mark.destination_gateways:type_name -> hopcopy.v1.Peer
-	47, // 72: hopcopy.v1.Mark.verification:type_name -> hopcopy.v1.VerifyScan
+	36, // 67: hopcopy.v1.SpendLimitRecord.job:type_name -> hopcopy.v1.Job
+	37, // 68: hopcopy.v1.SpendLimitRecord.outcome:type_name -> hopcopy.v1.JobState
+	1,  // 69: hopcopy.v1.SpendLimitRecord.stop_cause:type_name -> hopcopy.v1.StopCause
+	35, // 70: hopcopy.v1.SpendLimitRecord.request_spec_hashes:type_name -> hopcopy.v1.SpendLimitRecord.RequestSpecHashesEntry
+	39, // 71: hopcopy.v1.SpendLimitRecord.destination_gateways:type_name -> hopcopy.v1.Peer
+	47, // 72: hopcopy.v1.SpendLimitRecord.verification:type_name -> hopcopy.v1.VerifyScan
 	49, // 73: hopcopy.v1.DestinationTotals.InterruptedCountsEntry.value:type_name -> hopcopy.v1.ObjectCounts
 	74, // [74:74] is the sub-list for method output_type
 	74, // [74:74] is the sub-list for method input_type
@@ -3635,7 +3636,7 @@ func file_wire_state_proto_init() {
 		(*Record_Progress)(nil),
 		(*Record_Gateway)(nil),
 		(*Record_Segment)(nil),
-		(*Record_Mark)(nil),
+		(*Record_LimitRecord)(nil),
 		(*Record_Control)(nil),
 		(*Record_Batch)(nil),
 		(*Record_Details)(nil),

@@ -98,7 +98,7 @@ func TestOwnCoordinatorAcceptsAReadableJoinTokenOnlyWithTheSecretOfItsVM(t *test
 	}
 }
 
-func TestCoordinatorWhoseKeyIsNotOnItsConsoleGetsNoHandoff(t *testing.T) {
+func TestCoordinatorWhoseKeyIsNotOnItsConsoleGetsNoLaunchConfig(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, fakecloud.Config{EditVM: func(vm *fakecloud.VM) {
 		vm.BootScript = strings.Replace(vm.BootScript, "\n", "\necho "+cloud.FormatIdentity([]byte("another key"))+"\n", 1)

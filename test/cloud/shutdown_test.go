@@ -19,9 +19,9 @@ import (
 	"github.com/hopcopy/hopcopy/test/harness"
 )
 
-func TestJobIsDoneOnlyOnceItsLastMarkIsWrittenAndStaysDone(t *testing.T) {
+func TestJobIsDoneOnlyOnceItsLastLimitRecordIsWrittenAndStaysDone(t *testing.T) {
 	t.Parallel()
-	// Marks fail from the first release of the destination.
+	// Limit records fail from the first release of the destination.
 	var isFailing, hasRecovered atomic.Bool
 	f := newFixture(t, fakecloud.Config{ObserveStoreRequest: func(request *http.Request) {
 		switch path := request.URL.Path; {
@@ -33,7 +33,7 @@ func TestJobIsDoneOnlyOnceItsLastMarkIsWrittenAndStaysDone(t *testing.T) {
 	}}, units.MB, "gs")
 	f.runInit("")
 	job := fetchDocument[harness.Job](f, 0, f.buildCopyArguments("--detach")...)
-	f.waitUntil("the job waits for its last mark", func() bool {
+	f.waitUntil("the job waits for its last limit record", func() bool {
 		job = f.getJob(job.ID)
 		require.Contains(t, []string{"listing", "running"}, job.State, job.Reason)
 		return strings.Contains(job.Reason, "once the work store has recorded that it has stopped")

@@ -12,7 +12,7 @@ import (
 	"github.com/hopcopy/hopcopy/test/harness"
 )
 
-func TestFailoverDoesNotReadTheSpendMarkOfEachFinishedJob(t *testing.T) {
+func TestFailoverDoesNotReadTheSpendLimitRecordOfEachFinishedJob(t *testing.T) {
 	const jobCount = 12
 	f := newFixture(t)
 	f.writeSourceKeys("key")
@@ -30,6 +30,6 @@ func TestFailoverDoesNotReadTheSpendMarkOfEachFinishedJob(t *testing.T) {
 	})
 	f.signalLeader(syscall.SIGKILL)
 	require.Len(t, fetchDocument[harness.JobList](f, 0, "job", "list").Jobs, jobCount)
-	// The marks of the last jobs may have been in flight when the leader died.
+	// The limit records of the last jobs may have been in flight when the leader died.
 	require.Less(t, readCount.Load(), int64(jobCount/2))
 }

@@ -20,7 +20,7 @@ import (
 	"github.com/hopcopy/hopcopy/test/harness"
 )
 
-// writeFinishedJob writes the spend mark of a job that copied 1 TB for $90.
+// writeFinishedJob writes the spend limit record of a job that copied 1 TB for $90.
 func (f *fixture) writeFinishedJob(workStorePath string, submitTime time.Time) {
 	job := &hopcopyv1.Job{
 		Id: "job-old", State: hopcopyv1.JobState_JOB_STATE_DONE, SubmitTime: timestamppb.New(submitTime),
@@ -31,11 +31,11 @@ func (f *fixture) writeFinishedJob(workStorePath string, submitTime time.Time) {
 			Destinations: []*hopcopyv1.Location{{Region: "gcp:europe-west1", Url: f.destinations[0]}},
 		},
 	}
-	mark := &wire.Mark{Sequence: 1, Amount: int64(90 * units.Dollar), Job: job}
+	limitRecord := &wire.SpendLimitRecord{Sequence: 1, Amount: int64(90 * units.Dollar), Job: job}
 	work, err := backend.Open(f.ctx, workStorePath, store.Options{})
 	require.NoError(f.t, err)
 	defer work.Close()
-	content := storage.EncodeRecord(&wire.Record{Kind: &wire.Record_Mark{Mark: mark}})
+	content := storage.EncodeRecord(&wire.Record{Kind: &wire.Record_LimitRecord{LimitRecord: limitRecord}})
 	require.NoError(f.t, work.WriteMetadata(f.ctx, "marks/job-old/0000000000000001", content))
 }
 

@@ -105,8 +105,8 @@ func (f releasedFixture) rewriteCluster(rewriteJobRecord func(value []byte) []by
 	require.NoError(f.t, err)
 	// The claims are of other credentials.
 	require.NoError(f.t, os.RemoveAll(filepath.Join(f.cli.StateDirectory, "work/.hopcopy/claims")))
-	markDirectory := filepath.Join(f.cli.StateDirectory, "work/.hopcopy/marks")
-	require.NoError(f.t, filepath.WalkDir(markDirectory, func(path string, entry fs.DirEntry, err error) error {
+	limitRecordDirectory := filepath.Join(f.cli.StateDirectory, "work/.hopcopy/marks")
+	require.NoError(f.t, filepath.WalkDir(limitRecordDirectory, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
 		}

@@ -89,7 +89,7 @@ func TestReleasedPausedJobOpensAndResumes(t *testing.T) {
 	})
 }
 
-func TestReleasedSpendMarkRestoresAJobWithoutRecords(t *testing.T) {
+func TestReleasedSpendLimitRecordRestoresAJobWithoutRecords(t *testing.T) {
 	runForEachRelease(t, func(_ *testing.T, f releasedFixture) {
 		f.restoreClusterWithoutJobs()
 		f.truncateLargeFiles()
@@ -184,7 +184,7 @@ func TestReleasedBucketJobResumesFromItsStagedParts(t *testing.T) {
 	})
 }
 
-func TestReleasedSpendMarkRestoresThePartSize(t *testing.T) {
+func TestReleasedSpendLimitRecordRestoresThePartSize(t *testing.T) {
 	runForEachRelease(t, func(_ *testing.T, f releasedFixture) {
 		requireNoPartUploaded := f.startObservedBucketServer("/data/copy/multipart")
 		f.restoreClusterWithoutJobs()

@@ -29,13 +29,13 @@ func TestNoSelectionOrLinkReadsTheWorkFiles(t *testing.T) {
 	f.writeSourceKeys("a.segment")
 	f.startCluster("--work-store", filepath.Join(f.source, "work"))
 	first := f.runCopy(0, "--max-cost", "1", "--exclude", "work/")
-	marks, err := filepath.Glob(filepath.Join(f.source, "work/.hopcopy/marks", first.ID, "*"))
+	limitRecords, err := filepath.Glob(filepath.Join(f.source, "work/.hopcopy/marks", first.ID, "*"))
 	require.NoError(t, err)
 	require.NoError(t, os.Symlink("work/.hopcopy/jobs", filepath.Join(f.source, "link")))
 
 	for _, flags := range [][]string{
 		{"--include", "*.segment"},
-		{"--files-from", f.writeList(marks[len(marks)-1][len(f.source)+1:] + "\n")},
+		{"--files-from", f.writeList(limitRecords[len(limitRecords)-1][len(f.source)+1:] + "\n")},
 		{"--copy-links", "--exclude", "/work/"},
 	} {
 		require.Contains(t, f.runCopy(1, append(flags, "--max-cost", "1")...).Reason, "work store", flags)

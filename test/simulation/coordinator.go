@@ -20,9 +20,9 @@ type Coordinator struct {
 	// Config applies from the next ElectLeader. Its profile also defines the true prices and nominal rates.
 	machine.Config
 	// Machine is nil while there is no leader.
-	Machine *machine.Machine
-	Records map[string][]byte
-	Marks   map[string]*wire.Mark
+	Machine      *machine.Machine
+	Records      map[string][]byte
+	LimitRecords map[string]*wire.SpendLimitRecord
 	// Jobs, Activities and Events are what clients have been shown.
 	Jobs       map[string]*hopcopyv1.Job
 	Activities map[string]*hopcopyv1.JobActivity
@@ -30,12 +30,12 @@ type Coordinator struct {
 	// Commands says which commands of each job the API would have acknowledged.
 	Commands map[string]machine.CommandStatus
 
-	MarkCount, PlanCount, WriteCount int64
-	Load                             Load
+	LimitRecordCount, PlanCount, WriteCount int64
+	Load                                    Load
 	// CommitFailureRate is the probability that a commit fails, having taken effect or not.
 	CommitFailureRate   float64
 	IsWorkStoreReadOnly bool
-	// WorkStoreHungUntil delays the writes of marks.
+	// WorkStoreHungUntil delays the writes of limit records.
 	WorkStoreHungUntil time.Time
 	// PartitionedUntil cuts all gateways off from the coordinators.
 	PartitionedUntil time.Time
@@ -56,7 +56,7 @@ func newCoordinator(s *Simulator, config machine.Config) *Coordinator {
 	return &Coordinator{
 		Config:        config,
 		Records:       map[string][]byte{},
-		Marks:         map[string]*wire.Mark{},
+		LimitRecords:  map[string]*wire.SpendLimitRecord{},
 		Jobs:          map[string]*hopcopyv1.Job{},
 		Activities:    map[string]*hopcopyv1.JobActivity{},
 		Commands:      map[string]machine.CommandStatus{},
@@ -95,7 +95,7 @@ func (c *Coordinator) DeliverEvent(delay time.Duration, event func(*machine.Mach
 	})
 }
 
-// ElectLeader replaces the machine with one that is restored from Records and Marks.
+// ElectLeader replaces the machine with one that is restored from Records and LimitRecords.
 func (c *Coordinator) ElectLeader() {
 	var seed [32]byte
 	for index := range seed {
@@ -109,11 +109,11 @@ func (c *Coordinator) ElectLeader() {
 			c.s.Check(err == nil, "%v", err)
 		}
 	}
-	var marks []*wire.Mark
-	for _, id := range slices.Sorted(maps.Keys(c.Marks)) {
-		marks = append(marks, c.Marks[id])
+	var limitRecords []*wire.SpendLimitRecord
+	for _, id := range slices.Sorted(maps.Keys(c.LimitRecords)) {
+		limitRecords = append(limitRecords, c.LimitRecords[id])
 	}
-	c.Machine.FinishRestore(marks)
+	c.Machine.FinishRestore(limitRecords)
 	c.Flush()
 	c.Load.recordRestore(time.Since(start), c.Records)
 }
@@ -133,9 +133,9 @@ func (c *Coordinator) RestoreBackup(records map[string][]byte) {
 	c.wasRolledBack = true
 }
 
-// RestoreWorkStore replaces the marks and declares the work store lost to the next leader.
-func (c *Coordinator) RestoreWorkStore(marks map[string]*wire.Mark) {
-	c.Marks = marks
+// RestoreWorkStore replaces the limit records and declares the work store lost to the next leader.
+func (c *Coordinator) RestoreWorkStore(limitRecords map[string]*wire.SpendLimitRecord) {
+	c.LimitRecords = limitRecords
 	c.WorkStoreLossUnixNanos = max(c.s.Now.UnixNano(), c.WorkStoreLossUnixNanos+1)
 }
 
@@ -198,12 +198,12 @@ func (c *Coordinator) Flush() {
 			m.HandlePlanResult(result)
 		})
 	}
-	for _, mark := range output.Marks {
-		c.writeMark(mark)
+	for _, limitRecord := range output.LimitRecords {
+		c.writeLimitRecord(limitRecord)
 	}
 	for _, collection := range output.Collections {
 		if collection.IsFinal {
-			delete(c.Marks, collection.JobID)
+			delete(c.LimitRecords, collection.JobID)
 		}
 		c.DeliverEvent(0, func(m *machine.Machine) { m.HandleCollection(collection) })
 	}
@@ -238,18 +238,18 @@ func (c *Coordinator) applyWrites(writes []replicated.Write) {
 	}
 }
 
-func (c *Coordinator) writeMark(mark *wire.Mark) {
-	c.MarkCount++
+func (c *Coordinator) writeLimitRecord(limitRecord *wire.SpendLimitRecord) {
+	c.LimitRecordCount++
 	delay := max(c.s.DrawDuration(2*c.s.Conditions.Step), c.WorkStoreHungUntil.Sub(c.s.Now))
 	c.DeliverEvent(delay, func(m *machine.Machine) {
 		if c.IsWorkStoreReadOnly {
-			m.HandleMarkResult(mark, errors.New("read-only file system"))
+			m.HandleLimitRecordResult(limitRecord, errors.New("read-only file system"))
 			return
 		}
-		if mark.Sequence > c.Marks[mark.Job.Id].GetSequence() {
-			c.Marks[mark.Job.Id] = mark
+		if limitRecord.Sequence > c.LimitRecords[limitRecord.Job.Id].GetSequence() {
+			c.LimitRecords[limitRecord.Job.Id] = limitRecord
 		}
-		m.HandleMarkResult(mark, nil)
+		m.HandleLimitRecordResult(limitRecord, nil)
 	})
 }
 

@@ -104,8 +104,8 @@ func applyVMTypes(j *job, result PlanResult) {
 		return
 	}
 	result.Quote.Plan.VmTypes = types
-	j.terms = j.cluster.terms.CoverFilters(j.getSpec()).SelectVMTypes(types)
-	j.controller.estimator = estimator.New(j.terms.GetProfile(), j.getSpec().ListLocationRegions())
+	j.pricing = j.cluster.pricing.CoverFilters(j.getSpec()).SelectVMTypes(types)
+	j.controller.estimator = estimator.New(j.pricing.GetProfile(), j.getSpec().ListLocationRegions())
 	inheritSlowLinks(j)
 	for _, g := range j.fleet.Gateways() {
 		if types[g.Region] != "" {
@@ -120,7 +120,10 @@ func computeSafeCap(j *job, result PlanResult) units.Money {
 	if result.ReplacementCap == 0 || j.getSpec().DryRun || j.record.HasDifferingCopies {
 		return 0
 	}
-	return min(result.ReplacementCap+result.Quote.Cost.Total()+describeRestart(j).EstimateListingCost(), units.MaxMoney)
+	return min(
+		result.ReplacementCap+result.Quote.Cost.Total()+buildRestartCostModel(j).EstimateListingCost(),
+		units.MaxMoney,
+	)
 }
 
 // compareCopiesFirst starts a listing that compares every copy if the job cannot have safeCap, and reports whether it did.
@@ -149,7 +152,7 @@ func estimateComparisonCost(j *job) units.Money {
 	if !hasPendingComparison(j) || !j.getSpec().DryRun && !j.isPricingRefusal {
 		return 0
 	}
-	return describeRestart(j).EstimateListingCost()
+	return buildRestartCostModel(j).EstimateListingCost()
 }
 
 // admitJob starts the copy. A cap that it derives is at least safeCap.
@@ -257,13 +260,13 @@ func stopStarvedListing(j *job) {
 	if j.cap.IsBudgetRemainder() {
 		cause, reason = causeMonthlyBudget, fmt.Sprintf("%s, which %s", j.cap.DescribeBudgetLimit(), problem)
 	}
-	// A job that is rebuilt from the mark of its submit has rented no destination gateway.
+	// A job that is rebuilt from the limit record of its submit has rented no destination gateway.
 	mayHaveRented := j.progress.LastTaskId > 0 || len(j.record.FencedGateways) > 0 || j.record.CommandCount > 1
 	if j.mayHaveClaimed() && mayHaveRented && len(j.fleet.Gateways()) == 0 {
 		j.pause(cause, reason)
 		return
 	}
-	j.record.Job.RequiredCostNanodollars = int64(describeRestart(j).ComputePartialRequiredCap())
+	j.record.Job.RequiredCostNanodollars = int64(buildRestartCostModel(j).ComputePartialRequiredCap())
 	j.record.Job.IsRequiredCostPartial = true
 	j.end(stateRefused, cause, reason)
 }
@@ -303,7 +306,7 @@ func checkFloor(j *job) {
 	if !j.getSpec().HasFloor() {
 		return
 	}
-	remaining := min(j.budget.RemainingTime, projectRemainingTime(j)) + describeRestart(j).EstimateCheckTime()
+	remaining := min(j.budget.RemainingTime, projectRemainingTime(j)) + buildRestartCostModel(j).EstimateCheckTime()
 	lateness := j.cluster.clock.Since(j.record.Job.SubmitTime.AsTime()) - computeAllowedTime(j) + remaining
 	switch {
 	case lateness > floorTolerance+remaining/5:

@@ -51,16 +51,16 @@ func buildRestorePlan(j *job) *hopcopyv1.RestorePlan {
 
 // estimateCheckCost returns the cost of a listing on new VMs.
 func estimateCheckCost(j *job, listingTime time.Duration) units.Money {
-	restart := describeRestart(j)
+	restart := buildRestartCostModel(j)
 	for _, charge := range j.record.Job.Bill.GetVms() {
-		if !j.terms.GetProfile().HasRegion(charge.Region) {
+		if !j.pricing.GetProfile().HasRegion(charge.Region) {
 			restart.CoordinatorCost += units.Money(charge.Nanodollars)
 		}
 	}
 	cost := restart.EstimateListingCost()
 	for _, name := range j.getSpec().ListEndpointRegions() {
-		region := j.terms.GetRegion(name)
-		cost += region.ComputeVMCost(max(listingTime, region.VMBootTime)) + j.terms.Allowances.VM.BootCost
+		region := j.pricing.GetRegion(name)
+		cost += region.ComputeVMCost(max(listingTime, region.VMBootTime)) + j.pricing.Allowances.VM.BootCost
 	}
 	return cost
 }

@@ -7,13 +7,13 @@ import (
 )
 
 func openTiers(j *job) ledger.Tiers {
-	return ledger.OpenTiers(j.terms.GetProfile(), j.progress, j.record.Job.SubmitTime.AsTime())
+	return ledger.OpenTiers(j.pricing.GetProfile(), j.progress, j.record.Job.SubmitTime.AsTime())
 }
 
 // recordDirectPrices fixes the weights of the destinations' shares, so that a later price does not change an old bill.
 func recordDirectPrices(j *job) {
 	for _, destination := range j.getSpec().Destinations {
-		price := j.terms.GetProfile().CeilingPrice(j.getSpec().Source.Region, destination.Region)
+		price := j.pricing.GetProfile().CeilingPrice(j.getSpec().Source.Region, destination.Region)
 		j.record.Job.DirectUsdPerGb = append(j.record.Job.DirectUsdPerGb, float64(price))
 	}
 }

@@ -28,11 +28,11 @@ func raiseTargetsForCheck(j *job, targets map[string]int) {
 			nextTimes[region] += estimateCheckWork(j, region, totals)
 		}
 	}
-	check := describeRestart(j).DescribeFinalCheck()
-	surplus := j.budget.ComputeUnspent() - j.budget.PlannedCost - describeRestart(j).EstimateFinishCost()
+	check := buildRestartCostModel(j).DescribeFinalCheck()
+	surplus := j.budget.ComputeUnspent() - j.budget.PlannedCost - buildRestartCostModel(j).EstimateFinishCost()
 	for _, region := range j.getSpec().ListDestinationRegions() {
 		if targets[region] > 0 && runningTimes[region]+nextTimes[region] > 0 {
-			budget := surplus/2 + check.EstimateCheckOverheadCost(j.terms.GetRegion(region))
+			budget := surplus/2 + check.EstimateCheckOverheadCost(j.pricing.GetRegion(region))
 			targets[region] = max(targets[region], countScanGateways(j, region, runningTimes[region], nextTimes[region], budget))
 		}
 	}
@@ -47,7 +47,7 @@ func estimateCheckWork(j *job, region string, totals *wire.DestinationTotals) (w
 		keyCount = max(keyCount, totals.Needed.GetObjects()) + totals.Unchanged.GetObjects()
 	}
 	workTime = max(scheduler.EstimateWorkTime(nil, keyCount),
-		describeRestart(j).DescribeFinalCheck().EstimateCheckWork(j.terms.GetRegion(region)))
+		buildRestartCostModel(j).DescribeFinalCheck().EstimateCheckWork(j.pricing.GetRegion(region)))
 	// A step that is much slower, as one that hashes the copies, gets VMs once it has lasted as long as their boot.
 	if scan := totals.Finish.GetScan(); time.Duration(scan.GetScanNanos()) > j.timers.Boot {
 		workTime = max(workTime, scheduler.EstimateWorkTime(scan, scans.CountRemainingKeys(scan)))
@@ -61,11 +61,11 @@ func countScanGateways(j *job, region string, runningTime, nextTime time.Duratio
 	if quote.CountScanVMs(runningTime+nextTime, 0, math.MaxInt) == 1 {
 		return 1
 	}
-	terms := j.terms.GetRegion(region)
-	overhead := max(j.timers.Boot, quote.GetScanOverhead(terms))
+	regionProfile := j.pricing.GetRegion(region)
+	overhead := max(j.timers.Boot, quote.GetScanOverhead(regionProfile))
 	// A lease is refunded, but the cap must cover it beside the requests of the scan.
-	affordableCount := min(max(budget, 0)/max(terms.VMPrice.ComputeCost(overhead)+j.terms.Allowances.Sum(), 1),
-		j.budget.ComputeUnspent()/2/max(j.terms.ComputeOpeningCost(region), 1))
+	affordableCount := min(max(budget, 0)/max(regionProfile.VMPrice.ComputeCost(overhead)+j.pricing.Allowances.Sum(), 1),
+		j.budget.ComputeUnspent()/2/max(j.pricing.ComputeOpeningCost(region), 1))
 	limit := min(computeVMLimits(j)[region], 1+int(affordableCount))
 	keptCount := min(j.fleet.CountByRegion((*fleet.Gateway).IsServing)[region],
 		quote.CountScanVMs(runningTime+nextTime, 0, limit))

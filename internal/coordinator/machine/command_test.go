@@ -30,7 +30,7 @@ func (s *scenario) waitForPhase(phase wire.JobPhase) {
 // waitForAcknowledgement runs until the API would reply to the job's last command.
 func (s *scenario) waitForAcknowledgement() {
 	s.Flush()
-	s.RunUntil(func() bool { return s.Commands[s.id].MarkedCount == s.Commands[s.id].Count })
+	s.RunUntil(func() bool { return s.Commands[s.id].RecordedCount == s.Commands[s.id].Count })
 }
 
 func TestStopCommandHoldsWhileTheCompletionMarkersAreWritten(t *testing.T) {
@@ -83,8 +83,8 @@ func TestAcknowledgedStopSurvivesAStateLossDuringTheDrain(t *testing.T) {
 			s.PartitionedUntil = s.Now.Add(time.Second)
 			require.NoError(t, runCommand(s.Machine.Commands, s.id))
 			s.waitForAcknowledgement()
-			require.Equal(t, running, s.Marks[s.id].Job.State)
-			verifiedCount := s.Marks[s.id].Job.Destinations[0].ObjectsVerified
+			require.Equal(t, running, s.LimitRecords[s.id].Job.State)
+			verifiedCount := s.LimitRecords[s.id].Job.Destinations[0].ObjectsVerified
 			require.Positive(t, verifiedCount)
 			s.RestoreBackup(map[string][]byte{})
 			require.Equal(t, verifiedCount, s.requireEnd(expected).Destinations[0].ObjectsVerified)
@@ -115,16 +115,16 @@ func TestLoweredCapHoldsAfterACrashDuringAnOutageOfTheWorkStore(t *testing.T) {
 			}
 			s.startJob(3 * time.Second)
 			s.IsWorkStoreReadOnly = true
-			s.KillLeader(0) // The next leader has no prepaid marks.
+			s.KillLeader(0) // The next leader has no prepaid limit records.
 			s.RunUntil(func() bool { return s.Machine != nil })
 			s.RunFor(200 * time.Millisecond)
 			loweredCap := s.Jobs[s.id].CommittedNanodollars
 			for s.Machine.ResumeJob(s.id, &loweredCap) != nil {
-				loweredCap += markPrice
+				loweredCap += limitRecordPrice
 			}
-			require.Greater(t, s.Marks[s.id].Amount, loweredCap)
+			require.Greater(t, s.LimitRecords[s.id].Amount, loweredCap)
 			s.Flush()
-			require.Less(t, s.Commands[s.id].MarkedCount, s.Commands[s.id].Count)
+			require.Less(t, s.Commands[s.id].RecordedCount, s.Commands[s.id].Count)
 			s.KillAllProcesses(time.Second)
 			s.IsWorkStoreReadOnly = false
 			require.LessOrEqual(t, s.requireEnd(paused).CommittedNanodollars, loweredCap)
@@ -143,35 +143,35 @@ func TestAcknowledgedCapSurvivesARollback(t *testing.T) {
 	require.Equal(t, loweredCap, s.requireEnd(paused).MaxCostNanodollars)
 }
 
-func TestCancelIsMarkedAfterAnOutageOfABilledWorkStore(t *testing.T) {
+func TestCancelIsRecordedAfterAnOutageOfABilledWorkStore(t *testing.T) {
 	s := newBucketScenario(t, computeCap(10*units.GB, 2))
 	s.startJob(time.Second)
 	s.IsWorkStoreReadOnly = true
 	require.NoError(t, s.Machine.CancelJob(s.id))
 	s.RunUntil(func() bool { return s.CountEvents("canceled") > 0 })
-	markCount := s.MarkCount
+	limitRecordCount := s.LimitRecordCount
 	s.RunFor(10 * time.Minute)
-	require.Less(t, s.MarkCount-markCount, int64(30), "the retries are paid for, so they back off")
-	require.Less(t, s.Commands[s.id].MarkedCount, s.Commands[s.id].Count)
+	require.Less(t, s.LimitRecordCount-limitRecordCount, int64(30), "the retries are paid for, so they back off")
+	require.Less(t, s.Commands[s.id].RecordedCount, s.Commands[s.id].Count)
 
 	s.IsWorkStoreReadOnly = false
 	s.waitForAcknowledgement()
 	s.RestoreBackup(map[string][]byte{})
 	bill := s.requireEnd(canceled).Bill
-	require.GreaterOrEqual(t, bill.RequestNanodollars+bill.ForfeitedNanodollars, s.MarkCount*markPrice)
+	require.GreaterOrEqual(t, bill.RequestNanodollars+bill.ForfeitedNanodollars, s.LimitRecordCount*limitRecordPrice)
 }
 
-func TestLowestAcceptedCapPaysForItsOwnMarkAndACancel(t *testing.T) {
+func TestLowestAcceptedCapPaysForItsOwnLimitRecordAndACancel(t *testing.T) {
 	s := newBucketScenario(t, computeCap(10*units.GB, 2))
 	s.startJob(time.Second)
 	require.NoError(t, s.Machine.PauseJob(s.id))
 	s.requireEnd(paused)
 	s.RunFor(time.Second)
-	s.ElectLeader() // The next leader has no prepaid marks.
+	s.ElectLeader() // The next leader has no prepaid limit records.
 	loweredCap := s.Jobs[s.id].CommittedNanodollars
 	require.ErrorIs(t, s.Machine.ResumeJob(s.id, &loweredCap), machine.ErrConflict)
 	for s.Machine.ResumeJob(s.id, &loweredCap) != nil {
-		loweredCap += markPrice
+		loweredCap += limitRecordPrice
 	}
 	s.Timeout = 10 * time.Second
 	s.waitForAcknowledgement()
@@ -180,7 +180,7 @@ func TestLowestAcceptedCapPaysForItsOwnMarkAndACancel(t *testing.T) {
 	s.waitForAcknowledgement()
 }
 
-func TestResumeOfAJobThatCannotPayForAMarkIsAcknowledged(t *testing.T) {
+func TestResumeOfAJobThatCannotPayForALimitRecordIsAcknowledged(t *testing.T) {
 	s := newBucketScenario(t, computeCap(10*units.GB, 2))
 	s.startJob(time.Second)
 	require.NoError(t, s.Machine.PauseJob(s.id))
@@ -194,7 +194,7 @@ func TestResumeOfAJobThatCannotPayForAMarkIsAcknowledged(t *testing.T) {
 	require.Contains(t, s.requireEnd(paused).Reason, "the monthly budget")
 }
 
-func TestRepeatedResumesAtAnExhaustedCapLeaveAMarkForTheCancel(t *testing.T) {
+func TestRepeatedResumesAtAnExhaustedCapLeaveALimitRecordForTheCancel(t *testing.T) {
 	s := newBucketScenario(t, computeCap(10*units.GB, 2))
 	s.startJob(time.Second)
 	require.NoError(t, s.Machine.PauseJob(s.id))
@@ -214,7 +214,7 @@ func TestRepeatedResumesAtAnExhaustedCapLeaveAMarkForTheCancel(t *testing.T) {
 	s.requireEnd(canceled)
 }
 
-func TestSubmitOfANewJobIsAcknowledgedOnlyWithItsFirstMark(t *testing.T) {
+func TestSubmitOfANewJobIsAcknowledgedOnlyWithItsFirstLimitRecord(t *testing.T) {
 	for name, isBilled := range map[string]bool{"directory": false, "bucket": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, 10*units.GB, 2)
@@ -223,7 +223,7 @@ func TestSubmitOfANewJobIsAcknowledgedOnlyWithItsFirstMark(t *testing.T) {
 			}
 			s.IsWorkStoreReadOnly = true
 			s.startJob(3 * time.Second)
-			require.Less(t, s.Commands[s.id].MarkedCount, s.Commands[s.id].Count)
+			require.Less(t, s.Commands[s.id].RecordedCount, s.Commands[s.id].Count)
 			s.IsWorkStoreReadOnly = false
 			s.waitForAcknowledgement()
 			s.RestoreBackup(map[string][]byte{})
@@ -232,10 +232,10 @@ func TestSubmitOfANewJobIsAcknowledgedOnlyWithItsFirstMark(t *testing.T) {
 	}
 }
 
-func TestSubmitOfAJobThatCannotPayForAMarkIsAcknowledged(t *testing.T) {
-	s := newBucketScenario(t, markPrice)
+func TestSubmitOfAJobThatCannotPayForALimitRecordIsAcknowledged(t *testing.T) {
+	s := newBucketScenario(t, limitRecordPrice)
 	s.startJob(0)
-	require.Equal(t, s.Commands[s.id].Count, s.Commands[s.id].MarkedCount)
+	require.Equal(t, s.Commands[s.id].Count, s.Commands[s.id].RecordedCount)
 }
 
 func TestRepeatedResumeDoesNotUndoALaterCommand(t *testing.T) {
@@ -261,7 +261,7 @@ func TestRepeatedResumeDoesNotUndoALaterCommand(t *testing.T) {
 	require.NoError(t, s.Machine.ResumeJobOnce(s.id, &highCap, "third"))
 }
 
-func TestCancelAtAnExhaustedCapIsMarkedAfterARestart(t *testing.T) {
+func TestCancelAtAnExhaustedCapIsRecordedAfterARestart(t *testing.T) {
 	for name, restart := range map[string]func(*scenario){
 		"leader change": func(s *scenario) { s.ElectLeader() },
 		"state loss":    func(s *scenario) { s.RestoreBackup(map[string][]byte{}) },
@@ -278,21 +278,21 @@ func TestCancelAtAnExhaustedCapIsMarkedAfterARestart(t *testing.T) {
 			restart(s)
 			s.RunFor(time.Minute)
 			s.requireDurableCancel()
-			require.LessOrEqual(t, s.MarkCount*markPrice+s.Provider.ComputeBill(s.id), exhaustedCap)
+			require.LessOrEqual(t, s.LimitRecordCount*limitRecordPrice+s.Provider.ComputeBill(s.id), exhaustedCap)
 		})
 	}
 }
 
-func TestRefusalIsMarkedAfterAStateLossForfeitsTheWholeCapWithTheFirstMark(t *testing.T) {
-	s := newBucketScenario(t, 1900*markPrice)
+func TestRefusalIsRecordedAfterAStateLossForfeitsTheWholeCapWithTheFirstLimitRecord(t *testing.T) {
+	s := newBucketScenario(t, 1900*limitRecordPrice)
 	s.id = s.submitJob(s.spec)
-	s.RunUntil(func() bool { return s.Marks[s.id] != nil })
+	s.RunUntil(func() bool { return s.LimitRecords[s.id] != nil })
 	s.RestoreBackup(map[string][]byte{})
 	s.RunUntil(func() bool { return s.CountEvents("recovered") > 0 })
-	require.Equal(t, s.spec.GetMaxCostNanodollars(), s.Marks[s.id].Amount)
+	require.Equal(t, s.spec.GetMaxCostNanodollars(), s.LimitRecords[s.id].Amount)
 	s.requireEnd(refused)
 	s.RunFor(time.Second)
-	require.Equal(t, refused, s.Marks[s.id].Outcome)
+	require.Equal(t, refused, s.LimitRecords[s.id].Outcome)
 }
 
 func (s *scenario) requireDurableCancel() {

@@ -32,12 +32,12 @@ var (
 
 const (
 	jobKeySize = 32
-	// closingMarkCount marks record a lower cap, the pause that follows and a cancel.
-	closingMarkCount = 4
+	// closingLimitRecordCount limit records record a lower cap, the pause that follows and a cancel.
+	closingLimitRecordCount = 4
 )
 
 // Commands is the part of a Machine that serves API clients.
-// The caller acknowledges a command only once the job's Snapshot.Commands shows that a mark records it.
+// The caller acknowledges a command only once the job's Snapshot.Commands shows that a limit record records it.
 type Commands struct{ cluster *cluster }
 
 // SubmitJob starts a job for a valid spec, or attaches to or resumes the unfinished job with the same
@@ -46,7 +46,7 @@ func (c *Commands) SubmitJob(spec *hopcopyv1.JobSpec, requestID string) (string,
 	request := newSubmission(requestID, spec)
 	for _, j := range c.cluster.jobs {
 		if isRepeat, err := request.isRecordedIn(j.record); isRepeat {
-			j.retryUnmarkedCommand()
+			j.retryUnrecordedCommand()
 			return j.id, err
 		}
 	}
@@ -75,10 +75,10 @@ func (c *Commands) SubmitJob(spec *hopcopyv1.JobSpec, requestID string) (string,
 	j.checkpoint.AddCharge(c.cluster.requestPricer.PriceSubmission(j.getSpec()))
 	request.addToRecord(j.record)
 	j.markRecordChanged()
-	// A dry run changes nothing, and a job that cannot pay for a mark stops without spending.
+	// A dry run changes nothing, and a job that cannot pay for a limit record stops without spending.
 	if isNew && !spec.DryRun {
 		j.checkpoint.SetCap(j.cap.GetAmount())
-		if j.checkpoint.CanPayForMark(j.record.Outcome) {
+		if j.checkpoint.CanPayForLimitRecord(j.record.Outcome) {
 			j.recordCommand()
 		}
 	}
@@ -219,9 +219,10 @@ func (j *job) resume(spec *hopcopyv1.JobSpec) error {
 		j.outages.RetryNow()
 	}
 	j.markRecordChanged()
-	// An unchanged job that cannot pay for a mark pauses again without spending, so a loss of state undoes nothing.
+	// An unchanged job that cannot pay for a limit record pauses again without spending, so a loss of state undoes
+	// nothing.
 	j.checkpoint.SetCap(j.cap.GetAmount())
-	if isSpecChanged || j.checkpoint.CanPayForMark(j.record.Outcome) {
+	if isSpecChanged || j.checkpoint.CanPayForLimitRecord(j.record.Outcome) {
 		j.recordCommand()
 	}
 	return nil
@@ -232,26 +233,26 @@ func (j *job) checkNewCap(newCap units.Money) error {
 		return fmt.Errorf("%w: the cap %v is below the %v that job %s has already spent or committed",
 			ErrConflict, newCap, j.ledger.Committed(), j.id)
 	}
-	if minCap := j.checkpoint.ComputeMinCap(closingMarkCount); newCap < min(minCap, j.cap.GetAmount()) {
+	if minCap := j.checkpoint.ComputeMinCap(closingLimitRecordCount); newCap < min(minCap, j.cap.GetAmount()) {
 		return fmt.Errorf("%w: the cap %v is below the %v that job %s needs to record it in the work store and to stop",
 			ErrConflict, newCap, minCap, j.id)
 	}
 	return nil
 }
 
-// recordCommand delays the replies to the job's commands until a durable mark records its present state.
+// recordCommand delays the replies to the job's commands until a durable limit record records its present state.
 func (j *job) recordCommand() {
 	j.record.CommandCount++
 	j.markRecordChanged()
 }
 
-func (j *job) hasUnmarkedCommand() bool {
+func (j *job) hasUnrecordedCommand() bool {
 	return j.record.CommandCount > j.checkpoint.Durable.CommandCount
 }
 
-// retryUnmarkedCommand makes a repeated command restart the backoff of its mark.
-func (j *job) retryUnmarkedCommand() {
-	if j.hasUnmarkedCommand() {
+// retryUnrecordedCommand makes a repeated command restart the backoff of its limit record.
+func (j *job) retryUnrecordedCommand() {
+	if j.hasUnrecordedCommand() {
 		j.recordCommand()
 	}
 }
@@ -287,7 +288,7 @@ func (c *Commands) ResumeJob(id string, maxCost *int64) error {
 func (c *Commands) ResumeJobOnce(id string, maxCost *int64, requestID string) error {
 	request := newSubmission(requestID, &hopcopyv1.JobSpec{MaxCostNanodollars: maxCost})
 	if isRepeat, err := request.isRecordedIn(c.cluster.lookupRecord(id)); isRepeat {
-		c.cluster.retryUnmarkedCommand(id)
+		c.cluster.retryUnrecordedCommand(id)
 		return err
 	}
 	if err := c.ResumeJob(id, maxCost); err != nil {
@@ -312,7 +313,7 @@ func (c *Commands) PauseJob(id string) error {
 		recordRequest(j, "pause")
 		j.pause(causeRequest, "paused on request")
 	} else if j.checkpoint.IsDurable() && j.checkpoint.Durable.Outcome == statePaused ||
-		j.isIdle() && !j.checkpoint.CanPayForMark(statePaused) { // Without a mark, the job can spend nothing.
+		j.isIdle() && !j.checkpoint.CanPayForLimitRecord(statePaused) { // Without a limit record, the job can spend nothing.
 		return nil
 	}
 	j.recordCommand()
@@ -322,7 +323,7 @@ func (c *Commands) PauseJob(id string) error {
 // CancelJob ends a job and removes its staged data. Published objects remain.
 func (c *Commands) CancelJob(id string) error {
 	if c.cluster.lookupRecord(id).GetOutcome() == stateCanceled {
-		c.cluster.retryUnmarkedCommand(id)
+		c.cluster.retryUnrecordedCommand(id)
 		return nil
 	}
 	j, err := c.cluster.lookupUnfinishedJob(id)
@@ -339,7 +340,7 @@ func (c *Commands) CancelJob(id string) error {
 	}
 	recordRequest(j, "cancel")
 	j.end(stateCanceled, causeRequest, "canceled on request")
-	j.checkpoint.RequireMark()
+	j.checkpoint.RequireLimitRecord()
 	j.recordCommand()
 	return nil
 }

@@ -39,10 +39,10 @@ type controller struct {
 	lastWindow, targetTime time.Time
 	// idleTime is when isFleetIdle last became true.
 	idleTime time.Time
-	// isStale is set by any event after which goal, spendRates or the plan may be out of date.
+	// isStale is set by any event after which targetFleet, spendRates or the plan may be out of date.
 	isStale     bool
 	peerChanges fleet.PeerChanges
-	goal        fleet.Goal
+	targetFleet fleet.TargetFleet
 	spendRates  map[string]units.SpendRate
 	// isFleetMinimal limits a job whose leases have starved it to one VM per region.
 	isFleetMinimal bool
@@ -50,16 +50,16 @@ type controller struct {
 	listingGatewayCount int
 	// repeatedAdmissionCount counts the results that repeatsAdmission has discarded.
 	repeatedAdmissionCount int
-	// hasGoal is set by the first updateGoal.
-	hasGoal bool
-	// awaitedRelays are the regions that goal would also have if other jobs left a VM there.
+	// hasTargetFleet is set by the first updateTargetFleet.
+	hasTargetFleet bool
+	// awaitedRelays are the regions that targetFleet would also have if other jobs left a VM there.
 	awaitedRelays []string
 }
 
 func newController(j *job, prices replan.Prices) *controller {
 	c := &controller{
 		job:       j,
-		estimator: estimator.New(j.terms.GetProfile(), j.getSpec().ListLocationRegions()),
+		estimator: estimator.New(j.pricing.GetProfile(), j.getSpec().ListLocationRegions()),
 		planner:   replan.NewPlanner(j.id, prices),
 		scaler:    fleet.NewScaler(j.fleet),
 	}
@@ -99,7 +99,7 @@ func (c *controller) refreshEstimates(remainingTime time.Duration) {
 		scales.RoundTrip = max(scales.RoundTrip, link.RTT)
 	}
 	j.timers = policy.DeriveTimers(scales)
-	c.estimates = estimator.BuildEstimates(c.estimator, j.cluster.clock.Now(), j.timers.Persistence)
+	c.estimates = estimator.BuildEstimates(c.estimator, j.cluster.clock.Now(), j.timers.FleetChangeDelay)
 	c.isStale = true
 }
 
@@ -131,12 +131,12 @@ func (c *controller) observeGateways() {
 			})
 		}
 	}
-	findings := c.estimator.Observe(observation)
-	for _, event := range findings.Events {
+	changes := c.estimator.Observe(observation)
+	for _, event := range changes.Events {
 		j.AddEvent(event.Kind, "%s", event.Message)
 		c.planner.Explain(event.Message)
 	}
-	for _, straggler := range findings.Stragglers {
+	for _, straggler := range changes.Stragglers {
 		c.replaceStraggler(straggler)
 	}
 	c.refreshEstimates(j.budget.RemainingTime)
@@ -151,7 +151,7 @@ func (c *controller) replaceStraggler(straggler estimator.Straggler) {
 		j.AddEvent("gateway_isolated", "replacing gateway %s in %s, which cannot reach %s",
 			g.ID, g.Region, straggler.UnreachableRegion)
 		g.Stop()
-	case j.budget.Slack > j.terms.ComputeOpeningCost(g.Region) && c.scaler.ReplaceStraggler(g):
+	case j.budget.Slack > j.pricing.ComputeOpeningCost(g.Region) && c.scaler.ReplaceStraggler(g):
 		j.AddEvent("gateway_slow", "replacing gateway %s in %s, which sends far less than the others", g.ID, g.Region)
 	}
 }
@@ -207,23 +207,23 @@ func (c *controller) runLoop() {
 		c.isStale = false
 		c.peerChanges = j.fleet.PeerChanges()
 		c.requestPlan()
-		c.updateGoal()
+		c.updateTargetFleet()
 	}
 	c.reconcileFleet()
 }
 
-// reconcileFleet retires and rents gateways to reach the goal.
+// reconcileFleet retires and rents gateways to reach the target fleet.
 func (c *controller) reconcileFleet() {
 	j := c.job
-	orders := orderVMs(j)
+	launchRequests := requestLaunches(j)
 	switch {
 	case j.cluster.provider.failure == nil:
-		j.outages.SetVMReason(orders.WaitRegion, orders.WaitReason)
-		j.budget.RentVMs(orders, j.cluster.clock.Now(), func(region string, account *ledger.Account) {
+		j.outages.SetVMReason(launchRequests.WaitRegion, launchRequests.WaitReason)
+		j.budget.RentVMs(launchRequests, j.cluster.clock.Now(), func(region string, account *ledger.Account) {
 			startGateway(j, region, account)
 		})
-	case len(orders.First) > 0:
-		j.outages.SetVMReason(orders.First[0], fleet.DescribeWait(orders.First[0],
+	case len(launchRequests.First) > 0:
+		j.outages.SetVMReason(launchRequests.First[0], fleet.DescribeWait(launchRequests.First[0],
 			"the provider does not answer: "+j.cluster.provider.failure.Error()))
 	}
 }
@@ -244,9 +244,9 @@ func (c *controller) requestPlan() {
 	}
 }
 
-func (c *controller) updateGoal() {
+func (c *controller) updateTargetFleet() {
 	j := c.job
-	c.goal = fleet.Goal{
+	c.targetFleet = fleet.TargetFleet{
 		Targets:          c.chooseTargets(),
 		IsCopying:        j.record.Phase == phaseCopy && !j.outages.IsDormant(),
 		CountAvailable:   func(region string) int { return countAvailableVMs(j, region) },
@@ -254,19 +254,19 @@ func (c *controller) updateGoal() {
 		IsRelay:          func(region string) bool { return !j.getSpec().IsEndpointRegion(region) },
 		IsAccountFull:    func(region string) bool { return isAccountFull(j, region) },
 	}
-	c.hasGoal, c.awaitedRelays = true, listAwaitedRelays(j)
+	c.hasTargetFleet, c.awaitedRelays = true, listAwaitedRelays(j)
 	c.spendRates = nil
 	if plan := c.getPlan(); plan != nil && !j.outages.IsDormant() {
-		c.goal.InUse = plan.Message.CountVMsByRegion()
+		c.targetFleet.InUse = plan.Message.CountVMsByRegion()
 		if target := c.planner.Target(); target != nil && target.WaitCause != "" {
 			// No plan replaces this one during the wait, so it must not keep other jobs' VMs.
-			c.goal.IsWaiting = true
+			c.targetFleet.IsWaiting = true
 			limits := computeVMLimits(j)
-			for region, count := range c.goal.InUse {
-				c.goal.InUse[region] = min(count, limits[region])
+			for region, count := range c.targetFleet.InUse {
+				c.targetFleet.InUse[region] = min(count, limits[region])
 			}
 		}
-		c.goal.AffordableResendBytes = units.Bytes(min(
+		c.targetFleet.AffordableResendBytes = units.Bytes(min(
 			float64(j.budget.PlanSlack)*resendSlackShare/max(float64(c.planner.Prices().Planned), 1e-9), float64(units.TiB)))
 		c.spendRates = plan.ComputeSpendRates(j.cluster.config.Profile)
 	}

@@ -22,7 +22,7 @@ func ChooseAbandonedState(spec *hopcopyv1.JobSpec) hopcopyv1.JobState {
 	return statePaused
 }
 
-// isOfEarlierRental reports whether an earlier rented coordinator issued the mark of j with sequence.
+// isOfEarlierRental reports whether an earlier rented coordinator issued the limit record of j with sequence.
 func isOfEarlierRental(j *job, sequence uint64) bool {
 	rental := j.cluster.config.Rental.Coordinator
 	return rental.Name != "" && time.Unix(0, int64(sequence)).Before(rental.StartTime) // Sequences follow the clock.
@@ -41,22 +41,23 @@ func adoptPendingEvents(j *job) {
 	}
 }
 
-// stopAbandonedJob returns the mark to restore j from. If an earlier rented coordinator left j active, that is a newer
-// mark in which it has stopped, as clients have reported since. Only a cancel or a failure still removes staged data.
-func stopAbandonedJob(j *job, mark *wire.Mark) *wire.Mark {
-	sequence := max(mark.GetSequence(), j.checkpoint.Sequence)
-	hasStoppedSinceMark := j.isIdle() && mark.GetSequence() <= j.checkpoint.Sequence
-	if !isOfEarlierRental(j, sequence) || !mark.GetJob().GetState().IsActive() || hasStoppedSinceMark ||
-		mark.Outcome == stateCanceled || mark.Outcome == stateFailed {
-		return mark
+// stopAbandonedJob returns the limit record to restore j from. If an earlier rented coordinator left j active, that is
+// a newer limit record in which it has stopped, as clients have reported since. Only a cancel or a failure still
+// removes staged data.
+func stopAbandonedJob(j *job, limitRecord *wire.SpendLimitRecord) *wire.SpendLimitRecord {
+	sequence := max(limitRecord.GetSequence(), j.checkpoint.Sequence)
+	hasStoppedSinceLimitRecord := j.isIdle() && limitRecord.GetSequence() <= j.checkpoint.Sequence
+	if !isOfEarlierRental(j, sequence) || !limitRecord.GetJob().GetState().IsActive() || hasStoppedSinceLimitRecord ||
+		limitRecord.Outcome == stateCanceled || limitRecord.Outcome == stateFailed {
+		return limitRecord
 	}
-	mark = proto.CloneOf(mark)
-	mark.Sequence = sequence + 1
-	mark.Job.State = ChooseAbandonedState(mark.Job.Spec)
-	mark.Job.Reason = "the coordinator was lost"
-	mark.Outcome = mark.Job.State
-	mark.StopCause = causeOther
-	return mark
+	limitRecord = proto.CloneOf(limitRecord)
+	limitRecord.Sequence = sequence + 1
+	limitRecord.Job.State = ChooseAbandonedState(limitRecord.Job.Spec)
+	limitRecord.Job.Reason = "the coordinator was lost"
+	limitRecord.Outcome = limitRecord.Job.State
+	limitRecord.StopCause = causeOther
+	return limitRecord
 }
 
 // SetCoordinatorRental replaces Config.Rental.Coordinator, whose PauseTime and Standby change during a term.

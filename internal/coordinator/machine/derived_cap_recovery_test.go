@@ -11,7 +11,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-func TestDerivedCapIsReportedAfterAStateLossWithoutANewMark(t *testing.T) {
+func TestDerivedCapIsReportedAfterAStateLossWithoutANewLimitRecord(t *testing.T) {
 	s := newBucketScenario(t, 0)
 	s.spec.RetryForSeconds = new(60.0)
 	s.spec.MaxCostNanodollars = nil
@@ -25,24 +25,24 @@ func TestDerivedCapIsReportedAfterAStateLossWithoutANewMark(t *testing.T) {
 	require.Equal(t, maxCost, s.waitForOverdueStop().MaxCostNanodollars)
 }
 
-// rebuildJob returns the status of a running job that a leader without records finds in its mark, after delay.
+// rebuildJob returns the status of a running job that a leader without records finds in its limit record, after delay.
 func rebuildJob(t *testing.T, delay time.Duration) machine.Snapshot {
 	s := newScenario(t, 100*units.GB, 2)
 	s.Now = time.Date(2027, time.January, 9, 0, 0, 0, 0, time.UTC)
 	s.ElectLeader()
 	s.startJob(2 * time.Second)
 	m := machine.New(s.Config, [32]byte{}, s.Now.Add(delay))
-	m.FinishRestore([]*wire.Mark{s.Marks[s.id]})
+	m.FinishRestore([]*wire.SpendLimitRecord{s.LimitRecords[s.id]})
 	return m.Flush().Snapshots[0]
 }
 
-func TestCommandsOfARecoveredMarkNeedNoOtherMark(t *testing.T) {
+func TestCommandsOfARecoveredLimitRecordNeedNoOtherLimitRecord(t *testing.T) {
 	commands := rebuildJob(t, time.Minute).Commands
 	require.Positive(t, commands.Count)
-	require.Equal(t, commands.Count, commands.MarkedCount)
+	require.Equal(t, commands.Count, commands.RecordedCount)
 }
 
-func TestForfeitOfARecoveredMarkCountsInTheMonthOfItsLoss(t *testing.T) {
+func TestForfeitOfARecoveredLimitRecordCountsInTheMonthOfItsLoss(t *testing.T) {
 	job := rebuildJob(t, 40*24*time.Hour).Job
 	require.Positive(t, job.SpentNanodollars)
 	require.Equal(t, job.SpentNanodollars, job.MonthlySpentNanodollars["2027-01"])

@@ -25,7 +25,7 @@ func addDiagnosis(j *job, view *hopcopyv1.Job, measured *hopcopyv1.JobActivity) 
 	}
 	diagnosis.ExpectedCostNanodollars = new(int64(projectCost(j)))
 	if !j.outages.IsWaiting() {
-		diagnosis.RemainingSeconds = new((projectRemainingTime(j) + describeRestart(j).EstimateCheckTime()).Seconds())
+		diagnosis.RemainingSeconds = new((projectRemainingTime(j) + buildRestartCostModel(j).EstimateCheckTime()).Seconds())
 	}
 	j.meter.ProjectDestinations(view)
 }

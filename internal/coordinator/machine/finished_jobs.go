@@ -70,7 +70,8 @@ func (m *Machine) dropBatchedJobs() {
 	}
 }
 
-// canLeaveMachine reports whether j has finished, and nothing but its expiry can change its records or its marks.
+// canLeaveMachine reports whether j has finished, and nothing but its expiry can change its records or its limit
+// records.
 func canLeaveMachine(j *job) bool {
 	return j.isIdle() && !j.needsReconcile && j.record.Job.State.IsTerminal() && j.record.EndUnixNanos != 0 &&
 		!j.isStopUnrecorded() && j.checkpoint.IsDurable() && !j.storage.IsProvisional() && j.ledger.Unverified() == 0 &&
@@ -127,28 +128,29 @@ func emitBatch(c *cluster, table finished.Table, jobs []*job) finished.Table {
 	return table.PutBatch(batch)
 }
 
-// rebuildFinishedJobs batches the earliest of the jobs that only final marks describe, without storing their records.
-// It returns the other marks.
-func rebuildFinishedJobs(c *cluster, marks []*wire.Mark) (others []*wire.Mark) {
-	var final []*wire.Mark
-	for _, mark := range marks {
-		if c.jobsByID[mark.Job.Id] == nil && mark.Job.State.IsTerminal() && len(mark.PendingNotifications) == 0 {
-			final = append(final, mark)
+// rebuildFinishedJobs batches the earliest of the jobs that only final limit records describe, without storing their
+// records. It returns the other limit records.
+func rebuildFinishedJobs(c *cluster, limitRecords []*wire.SpendLimitRecord) (others []*wire.SpendLimitRecord) {
+	var final []*wire.SpendLimitRecord
+	for _, limitRecord := range limitRecords {
+		if c.jobsByID[limitRecord.Job.Id] == nil && limitRecord.Job.State.IsTerminal() &&
+			len(limitRecord.PendingNotifications) == 0 {
+			final = append(final, limitRecord)
 		} else {
-			others = append(others, mark)
+			others = append(others, limitRecord)
 		}
 	}
 	size := c.getBatchSize()
 	if len(final) < 2*size {
-		return marks
+		return limitRecords
 	}
-	slices.SortFunc(final, func(a, b *wire.Mark) int { return hopcopyv1.CompareSubmitOrder(a.Job, b.Job) })
+	slices.SortFunc(final, func(a, b *wire.SpendLimitRecord) int { return hopcopyv1.CompareSubmitOrder(a.Job, b.Job) })
 	batchedCount := size * (len(final)/size - 1)
 	for chunk := range slices.Chunk(final[:batchedCount], size) {
 		jobs := make([]*job, len(chunk))
-		for index, mark := range chunk {
-			jobs[index] = newJobForMark(c, mark)
-			compareWithMark(jobs[index], mark)
+		for index, limitRecord := range chunk {
+			jobs[index] = newJobForLimitRecord(c, limitRecord)
+			compareWithLimitRecord(jobs[index], limitRecord)
 		}
 		c.finished.table = emitBatch(c, c.finished.table, jobs)
 	}
@@ -158,7 +160,7 @@ func rebuildFinishedJobs(c *cluster, marks []*wire.Mark) (others []*wire.Mark) {
 func describeFinishedJobs(jobs []*job) (described []finished.Job) {
 	for _, j := range jobs {
 		described = append(described, finished.Job{
-			Record: j.record, View: j.cap.HideUnmarkedAmount(buildView(j)), Activity: buildActivity(j),
+			Record: j.record, View: j.cap.HideUnrecordedAmount(buildView(j)), Activity: buildActivity(j),
 			MonthlyCommitments: j.cap.ListMonthlyCommitments(), TierUsage: j.progress.TierUsage,
 		})
 	}

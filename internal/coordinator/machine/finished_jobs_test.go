@@ -144,13 +144,13 @@ func TestBatchedJobsExpire(t *testing.T) {
 		s.RunFor(time.Second)
 	}
 	skipDays(380)
-	require.Len(t, s.Marks, 4)
+	require.Len(t, s.LimitRecords, 4)
 	skipDays(10)
-	require.NotContains(t, s.Marks, firstID)
+	require.NotContains(t, s.LimitRecords, firstID)
 	require.ErrorIs(t, s.Machine.PauseJob(firstID), machine.ErrNotFound)
 	require.ErrorIs(t, s.Machine.PauseJob(secondID), machine.ErrConflict)
 	skipDays(10)
-	require.Empty(t, s.Marks)
+	require.Empty(t, s.LimitRecords)
 	require.Empty(
 		t,
 		slices.DeleteFunc(slices.Collect(maps.Keys(s.Records)), func(key string) bool { return key == "barrier" }),

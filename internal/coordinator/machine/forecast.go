@@ -49,7 +49,7 @@ func applyForecast(j *job, result PlanResult) {
 	}
 	j.controller.forecast.Apply(result, j.ledger.Settled(), func(vms map[string]int) (cost units.Money) {
 		for region, count := range vms {
-			cost += units.Money(max(count-j.fleet.CountRented(region), 0)) * j.cluster.terms.ComputeOpeningCost(region)
+			cost += units.Money(max(count-j.fleet.CountRented(region), 0)) * j.cluster.pricing.ComputeOpeningCost(region)
 		}
 		return cost
 	})
@@ -68,7 +68,7 @@ func checkEarlyFleet(j *job) {
 	isSlow := j.timers.Boot >= j.timers.Replacement || j.cluster.clock.Since(j.phaseStart) >= startupGracePeriod
 	if isSlow && !f.IsRequested() {
 		boot := max(j.timers.Boot, startupGracePeriod)
-		source := j.cluster.terms.GetRegion(j.getSpec().Source.Region)
+		source := j.cluster.pricing.GetRegion(j.getSpec().Source.Region)
 		maxRate := source.VMEgress * units.Gbps(source.MaxVMs)
 		listed := j.progress.Pass.Checkpoint
 		if units.Bytes(listed.NeededBytes+listed.Hashed.GetBytes()) > maxRate.BytesIn(minForecastBootCount*boot) {

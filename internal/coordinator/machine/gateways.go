@@ -35,7 +35,8 @@ func fencePeers(j *job, peers []*wire.Peer) {
 	j.publisher.InvalidateOverlay()
 }
 
-// listPossibleWriters returns the lost and the rented destination gateways. No gateway starts before a mark lists it.
+// listPossibleWriters returns the lost and the rented destination gateways. No gateway starts before a limit record
+// lists it.
 func listPossibleWriters(j *job) []*wire.Peer {
 	peers := slices.Clone(j.record.FencedGateways)
 	for _, g := range j.fleet.Gateways() {
@@ -58,7 +59,7 @@ func (o fleetOwner) RecordForfeit(wasUnverified bool) {
 	if wasUnverified {
 		o.rollback.ForfeitUnverifiedSpend()
 	}
-	o.checkpoint.RequireMark()
+	o.checkpoint.RequireLimitRecord()
 }
 
 func (o fleetOwner) ForgetGateway(g *fleet.Gateway) {
@@ -86,9 +87,9 @@ func startGateway(j *job, region string, account *ledger.Account) {
 		LeaseDeadlineUnixNanos: account.LeaseDeadline().UnixNano(),
 		ControlAllowance:       account.Record().ControlAllowance,
 		ControlSendUsdPerGb:    float64(j.cluster.config.Profile.HighestPrice(region)),
-		ControlReceiveUsdPerGb: float64(j.cluster.terms.ControlPrice),
-		InstanceType:           j.terms.GetRegion(region).InstanceType,
-		NetworkClass:           j.terms.GetRegion(region).NetworkClass,
+		ControlReceiveUsdPerGb: float64(j.cluster.pricing.ControlPrice),
+		InstanceType:           j.pricing.GetRegion(region).InstanceType,
+		NetworkClass:           j.pricing.GetRegion(region).NetworkClass,
 	}
 	launch.MayPassVm = mayPassVM(j, region)
 	j.launchCount++
@@ -104,7 +105,7 @@ func startGateway(j *job, region string, account *ledger.Account) {
 // replaceUnderpricedGateways drains each gateway whose account has a lower VM price than the present profile.
 func replaceUnderpricedGateways(j *job) {
 	for _, g := range j.fleet.Gateways() {
-		region := j.terms.GetRegion(g.Region)
+		region := j.pricing.GetRegion(g.Region)
 		isUnderpriced := g.Record.Account.InstanceType == region.InstanceType && g.Account.VMPrice() < region.VMPrice
 		if isUnderpriced && g.IsActive() && !g.IsUnverified() {
 			j.AddEvent("price_changed", "replacing gateway %s in %s, whose VM price has risen", g.ID, g.Region)
@@ -140,7 +141,7 @@ func emitGatewayMessages(j *job) {
 }
 
 func buildAssignment(j *job, g *fleet.Gateway) *wire.Assignment {
-	region := j.terms.GetRegion(g.Region)
+	region := j.pricing.GetRegion(g.Region)
 	assignment := &wire.Assignment{
 		ChunkBytes:         j.record.ChunkBytes,
 		TinyRangeBytes:     int64(j.cluster.config.TinyRangeBytes),

@@ -20,7 +20,7 @@ const (
 // mayPassVM reports whether a VM of j in region may later serve another job. A relay is not trusted with the keys of
 // the next job. Under an account-wide quota, an idle VM would keep the jobs of other regions waiting.
 func mayPassVM(j *job, region string) bool {
-	described := j.terms.GetRegion(region)
+	described := j.pricing.GetRegion(region)
 	return j.cluster.config.PassesVMs && !j.cluster.config.UsesHostPool && j.getSpec().IsEndpointRegion(region) &&
 		described.ProviderMaxVMs == 0 &&
 		described.VMBillingIncrement <= maxHandoverBillingIncrement
@@ -31,7 +31,7 @@ func mayPassVM(j *job, region string) bool {
 func offerVM(j *job, g *fleet.Gateway) {
 	c := j.cluster
 	isAffordable := j.record.Phase == phaseRelease && j.record.Outcome.IsTerminal() ||
-		j.budget != nil && j.budget.Slack > j.terms.ComputeOpeningCost(g.Region)
+		j.budget != nil && j.budget.Slack > j.pricing.ComputeOpeningCost(g.Region)
 	if mayPassVM(j, g.Region) && c.awaitedRegions[g.Region] && !c.isSuspended && isAffordable {
 		g.OfferVM()
 		j.storage.AddChanges(storage.Status)
@@ -65,23 +65,23 @@ func findOffer(j *job, region string) *fleet.Gateway {
 // canUseOffer reports whether the VM costs j no more than a new one. With a final lease, it must end within the lease
 // of a new VM, and j must have the money and the time to replace it.
 func canUseOffer(j *job, offered ownedGateway) bool {
-	region, account := j.terms.GetRegion(offered.Region), offered.Account
+	region, account := j.pricing.GetRegion(offered.Region), offered.Account
 	if account.Record().InstanceType != region.InstanceType || account.VMPrice() != region.VMPrice {
 		return false
 	}
 	remaining := account.LeaseDeadline().Sub(j.cluster.clock.Now())
 	return !account.IsLeaseFinal() || !j.getSpec().HasFloor() &&
-		remaining >= j.terms.Lease/minLeaseDivisor && remaining <= region.VMBootTime+j.terms.Lease &&
-		j.budget.ComputeUnspent() >= replacementBudgetFactor*j.terms.ComputeMinBudget(j.getSpec())
+		remaining >= j.pricing.Lease/minLeaseDivisor && remaining <= region.VMBootTime+j.pricing.Lease &&
+		j.budget.ComputeUnspent() >= replacementBudgetFactor*j.pricing.ComputeMinBudget(j.getSpec())
 }
 
-// withdrawUnusableOffers stops the offered VMs that j cannot use in the regions of orders, and reports whether there
-// were any. They occupy quota that the allocator has counted as free.
-func withdrawUnusableOffers(j *job, orders fleet.Orders) (hasWithdrawn bool) {
+// withdrawUnusableOffers stops the offered VMs that j cannot use in the regions of launchRequests, and reports whether
+// there were any. They occupy quota that the allocator has counted as free.
+func withdrawUnusableOffers(j *job, launchRequests fleet.LaunchRequests) (hasWithdrawn bool) {
 	if !j.cluster.config.PassesVMs {
 		return false
 	}
-	for _, region := range slices.Concat(orders.First, orders.Further) {
+	for _, region := range slices.Concat(launchRequests.First, launchRequests.Further) {
 		for _, offered := range listOffers(j.cluster, region) {
 			if !canUseOffer(j, offered) {
 				offered.WithdrawOffer()

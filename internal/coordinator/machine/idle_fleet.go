@@ -23,7 +23,7 @@ func (c *controller) isFleetIdle() bool {
 		return true
 	}
 	waitTime := j.cluster.clock.Since(j.dispatcher.LastProgress)
-	minWaitTime := j.timers.Persistence
+	minWaitTime := j.timers.FleetChangeDelay
 	if !j.outages.IsWaiting() {
 		waitTime = min(waitTime, j.outages.ComputeHangTime(j.cluster.clock.Now()))
 		minWaitTime = max(minWaitTime, minHangTime)
@@ -33,7 +33,7 @@ func (c *controller) isFleetIdle() bool {
 	}
 	var replacementCost units.Money
 	for _, g := range j.fleet.Gateways() {
-		replacementCost += j.terms.GetRegion(g.Region).ComputeVMCost(j.timers.Boot+j.terms.Lease) +
+		replacementCost += j.pricing.GetRegion(g.Region).ComputeVMCost(j.timers.Boot+j.pricing.Lease) +
 			c.planner.Prices().Planned.ComputeCost(units.Bytes(g.Record.Counters.BufferedBytes))
 	}
 	if j.budget.VMRate.ComputeCost(waitTime) <= replacementCost {
@@ -43,14 +43,14 @@ func (c *controller) isFleetIdle() bool {
 	return true
 }
 
-// releaseIdleVMs limits the goal of an idle fleet to one VM per region, which shows when the outage ends.
+// releaseIdleVMs limits the target fleet of an idle fleet to one VM per region, which shows when the outage ends.
 // A listing that lacks a host needs none, because the pool reports the host's return.
 func (c *controller) releaseIdleVMs() {
 	j := c.job
 	if !c.isFleetIdle() {
 		return
 	}
-	for _, counts := range []map[string]int{c.goal.Targets, c.goal.InUse} {
+	for _, counts := range []map[string]int{c.targetFleet.Targets, c.targetFleet.InUse} {
 		for region, count := range counts {
 			counts[region] = min(count, 1)
 		}

@@ -50,8 +50,8 @@ type job struct {
 	record   *wire.JobRecord
 	progress *wire.ProgressRecord
 	timers   policy.Timers
-	// terms has the VM types of the admitted plan.
-	terms *funding.Terms
+	// pricing has the VM types of the admitted plan.
+	pricing *funding.RentalPricing
 
 	ledger     *ledger.Ledger
 	checkpoint *funding.Checkpoint
@@ -82,8 +82,8 @@ type job struct {
 	phaseStart, lastCollection time.Time
 	// launchCount counts the gateways that this term has opened accounts for.
 	launchCount int
-	// markedBootCount counts the boots in this term that called for a mark.
-	markedBootCount int
+	// recordedBootCount counts the boots in this term that called for a limit record.
+	recordedBootCount int
 	// isStopOverdue is set once this term has reported that the work store does not record the job's stop.
 	isStopOverdue bool
 	// restoreDays is the longest lifetime of a restored copy that a plan of this term has needed.
@@ -95,7 +95,7 @@ type job struct {
 func newJob(c *cluster, record *wire.JobRecord) *job {
 	j := &job{
 		cluster: c, id: record.Job.Id, record: record,
-		terms:          c.terms.CoverFilters(record.Job.Spec).SelectVMTypes(record.Job.AdmittedPlan.GetVmTypes()),
+		pricing:        c.pricing.CoverFilters(record.Job.Spec).SelectVMTypes(record.Job.AdmittedPlan.GetVmTypes()),
 		progress:       &wire.ProgressRecord{},
 		ledger:         ledger.New(0, 0),
 		outbox:         outbox.New(record),
@@ -104,7 +104,7 @@ func newJob(c *cluster, record *wire.JobRecord) *job {
 		phaseStart:     c.clock.Now(),
 		dequeueTime:    c.clock.Now(),
 	}
-	j.checkpoint = funding.NewCheckpoint(j.ledger, c.clock, c.requestPricer.PriceMark(j.getSpec()), j.billCharge)
+	j.checkpoint = funding.NewCheckpoint(j.ledger, c.clock, c.requestPricer.PriceLimitRecord(j.getSpec()), j.billCharge)
 	j.cap = spendcap.New(c.monthlyBudget, record, j.ledger, j.checkpoint)
 	j.fleet = fleet.New(c.config.Profile, c.clock, &j.timers, fleetOwner{j})
 	j.fleet.UsesHostPool = c.config.UsesHostPool
@@ -136,7 +136,7 @@ func (j *job) isCleaningUp() bool {
 }
 
 // mayHaveClaimed reports whether a gateway of the job may have claimed its destinations.
-// A job that is rebuilt from its mark has forgotten its tasks, and is past its first pass.
+// A job that is rebuilt from its limit record has forgotten its tasks, and is past its first pass.
 func (j *job) mayHaveClaimed() bool {
 	mayHaveListed := j.progress.LastTaskId > 0 || j.record.Job.Pass > 1
 	return (mayHaveListed || !j.record.DefersClaims) && !j.getSpec().DryRun && !j.isVerification()
@@ -180,7 +180,7 @@ func keepLast[T any](items []T, count int) []T { return items[max(len(items)-cou
 func newSizer(j *job) sizing.Sizer {
 	return sizing.Sizer{
 		Profile: j.cluster.config.Profile, BufferBytes: j.cluster.config.BufferBytes,
-		Terms: j.terms, Spec: j.getSpec(), MaxCost: j.cap.GetAmount(),
+		Pricing: j.pricing, Spec: j.getSpec(), MaxCost: j.cap.GetAmount(),
 		MaxChunkBytes: units.Bytes(max(j.record.ChunkBytes, j.progress.Pass.GetCheckpoint().GetMaxChunkBytes())),
 		MinPartBytes:  units.Bytes(j.record.MinPartBytes),
 	}

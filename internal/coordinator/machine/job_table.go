@@ -43,10 +43,10 @@ func (t *jobTable) iterateRecords(yield func(*wire.JobRecord) bool) {
 	}
 }
 
-// retryUnmarkedCommand applies to a job in the machine. The marks of all others are final.
-func (t *jobTable) retryUnmarkedCommand(id string) {
+// retryUnrecordedCommand applies to a job in the machine. The limit records of all others are final.
+func (t *jobTable) retryUnrecordedCommand(id string) {
 	if j, exists := t.jobsByID[id]; exists {
-		j.retryUnmarkedCommand()
+		j.retryUnrecordedCommand()
 	}
 }
 

@@ -210,7 +210,7 @@ func TestSubmitIsIdempotentAndExclusive(t *testing.T) {
 		require.ErrorIs(t, err, machine.ErrConflict, url)
 	}
 	ownedURL := s.spec.Destinations[0].Url
-	requireConflict(ownedURL + "/nested") // A subdirectory is ceded only after the listing.
+	requireConflict(ownedURL + "/nested") // A subdirectory is delegated only after the listing.
 	s.RunFor(time.Second)
 
 	other := proto.CloneOf(s.spec)
@@ -388,5 +388,5 @@ func TestFinishedJobIsCollectedAfterTheRetentionPeriod(t *testing.T) {
 	s.RunFor(time.Second)
 	s.ElectLeader()
 	assert.Empty(t, s.Jobs)
-	assert.Empty(t, s.Marks)
+	assert.Empty(t, s.LimitRecords)
 }

@@ -27,7 +27,7 @@ func raiseListingTargets(j *job, targets map[string]int) {
 	counts[spec.Source.Region]++
 	leaseCost := 0.0
 	for _, region := range spec.ListEndpointRegions() {
-		leaseCost += float64(counts[region]) * float64(j.terms.ComputeOpeningCost(region))
+		leaseCost += float64(counts[region]) * float64(j.pricing.ComputeOpeningCost(region))
 	}
 	limits := computeVMLimits(j)
 	maxCount := float64(limits[spec.Source.Region])

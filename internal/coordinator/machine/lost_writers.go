@@ -20,7 +20,8 @@ func addLostWriter(j *job, g *fleet.Gateway) {
 	recordLostWriter(j, &wire.Peer{Id: g.ID, Region: g.Region}, g.Account.LeaseDeadline().UnixNano())
 }
 
-// addForgottenWriters does the same for the destination gateways of a mark, whose records are lost, and stops them.
+// addForgottenWriters does the same for the destination gateways of a limit record, whose records are lost, and stops
+// them.
 func addForgottenWriters(j *job, peers []*wire.Peer) {
 	for _, peer := range peers {
 		recordLostWriter(j, peer, math.MaxInt64)

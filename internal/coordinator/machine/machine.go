@@ -73,7 +73,7 @@ type cluster struct {
 	*jobTable
 	config        Config
 	clock         *policy.Clock
-	terms         *funding.Terms
+	pricing       *funding.RentalPricing
 	ids           idGenerator
 	provider      *providerView
 	monthlyBudget *spendcap.MonthlyBudget
@@ -110,17 +110,17 @@ func New(config Config, seed [32]byte, now time.Time) *Machine {
 		jobTable: &jobTable{jobsByID: map[string]*job{}, gatewaysByID: map[string]ownedGateway{}},
 		config:   config,
 		clock:    policy.NewClock(now),
-		terms:    funding.NewTerms(config.Profile, config.LeaseDuration).ApplyRental(config.Rental),
+		pricing:  funding.NewRentalPricing(config.Profile, config.LeaseDuration).ApplyRental(config.Rental),
 		finished: finishedJobs{lastCollections: map[uint64]time.Time{}},
 		ids:      idGenerator{rand.NewChaCha8(seed)},
 	}
-	c.provider = &providerView{terms: c.terms, clock: c.clock, table: c.jobTable, output: &c.output}
+	c.provider = &providerView{pricing: c.pricing, clock: c.clock, table: c.jobTable, output: &c.output}
 	c.provider.updateQuotas()
 	c.monthlyBudget = &spendcap.MonthlyBudget{
 		Amount: config.MonthlyBudget, ExternalSpend: config.Rental.Coordinator.ExternalSpend,
 		Caps: c.iterateCaps, Clock: c.clock,
 	}
-	c.requestPricer = prepayment.Pricer{Terms: c.terms, WorkStoreURL: config.WorkStoreURL}
+	c.requestPricer = prepayment.Pricer{Pricing: c.pricing, WorkStoreURL: config.WorkStoreURL}
 	return &Machine{
 		Commands:      &Commands{c},
 		reportHandler: &reportHandler{c.jobTable},

@@ -35,14 +35,19 @@ func settleEarlierMonths(j *job) {
 	}
 }
 
-// maxMarkLifetime exceeds the longest lease, and the lifetime of a rented coordinator.
-const maxMarkLifetime = 24 * time.Hour
+// maxLimitRecordLifetime exceeds the longest lease, and the lifetime of a rented coordinator.
+const maxLimitRecordLifetime = 24 * time.Hour
 
-// attributeMarkedSpend assigns the forfeit of a job that is rebuilt from an active mark to the month of that mark, if
-// that is over.
-func attributeMarkedSpend(j *job, mark *wire.Mark) {
-	markTime := mark.Job.SubmitTime.AsTime().Add(units.ConvertSeconds(mark.Job.ElapsedSeconds))
-	if mark.Job.State.IsActive() && hopcopyv1.FormatMonth(markTime) < hopcopyv1.FormatMonth(j.cluster.clock.Now()) {
-		j.cap.CarryCost(j.cap.AttributeEarlierSpend(markTime), markTime, markTime.Add(maxMarkLifetime))
+// attributeRecordedSpend assigns the forfeit of a job that is rebuilt from an active limit record to the month of that
+// limit record, if that is over.
+func attributeRecordedSpend(j *job, limitRecord *wire.SpendLimitRecord) {
+	limitRecordTime := limitRecord.Job.SubmitTime.AsTime().Add(units.ConvertSeconds(limitRecord.Job.ElapsedSeconds))
+	if limitRecord.Job.State.IsActive() &&
+		hopcopyv1.FormatMonth(limitRecordTime) < hopcopyv1.FormatMonth(j.cluster.clock.Now()) {
+		j.cap.CarryCost(
+			j.cap.AttributeEarlierSpend(limitRecordTime),
+			limitRecordTime,
+			limitRecordTime.Add(maxLimitRecordLifetime),
+		)
 	}
 }

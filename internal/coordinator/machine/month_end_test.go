@@ -97,7 +97,7 @@ func TestCoordinatorRentalThatSpansAMonthsEndAlsoCountsAgainstTheNextBudget(t *t
 	}
 }
 
-func TestForfeitOfALostJobCountsInTheMonthOfItsMark(t *testing.T) {
+func TestForfeitOfALostJobCountsInTheMonthOfItsLimitRecord(t *testing.T) {
 	for lossDay, mayHaveSpentInFebruary := range map[int]bool{30: false, 31: true} {
 		lossTime := time.Date(2027, time.January, lossDay, 6, 0, 0, 0, time.UTC)
 		t.Run(lossTime.Format(time.DateOnly), func(t *testing.T) {

@@ -16,7 +16,7 @@ type Notification struct {
 
 func queueNotification(j *job, event *hopcopyv1.Event) {
 	if j.cluster.config.WebhookURL != "" && !j.getSpec().DryRun && outbox.IsNotifiable(event.Kind) {
-		view := j.cap.HideUnmarkedAmount(buildView(j))
+		view := j.cap.HideUnrecordedAmount(buildView(j))
 		heldCount := 0
 		if j.isStopOverdue || j.isStopUnrecorded() && j.outages.IsWaiting() {
 			hideUnrecordedStop(j, view)

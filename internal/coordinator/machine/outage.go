@@ -68,7 +68,7 @@ func resetWait(j *job, nextPhase wire.JobPhase) {
 func advanceDormancy(j *job) {
 	c := j.controller
 	j.fleet.ResetSilence()
-	c.updateGoal()
+	c.updateTargetFleet()
 	c.reconcileFleet()
 	reason := j.outages.Reason()
 	switch g := j.fleet.FindActive(reason.Region); {
@@ -114,7 +114,7 @@ func computeOutageBudget(j *job) units.Money {
 	}
 	budget := estimateProbeCost(j, "").Scale(outage.EstimateMinProbeCount(j.timers, waitTime))
 	for region, count := range j.record.Job.Plan.GetVms() {
-		idleCost := j.terms.GetRegion(region).ComputeVMCost(j.timers.Persistence + j.timers.Boot + j.terms.Lease)
+		idleCost := j.pricing.GetRegion(region).ComputeVMCost(j.timers.FleetChangeDelay + j.timers.Boot + j.pricing.Lease)
 		budget = min(budget+idleCost.Scale(float64(count)), units.MaxMoney)
 	}
 	return budget
@@ -123,10 +123,10 @@ func computeOutageBudget(j *job) units.Money {
 // estimateProbeCost returns the cost of a failing probe in probeRegion or, if that is empty, of a failing retry.
 func estimateProbeCost(j *job, probeRegion string) (cost units.Money) {
 	plannedVMs := j.record.Job.Plan.GetVms()
-	for _, region := range j.terms.GetProfile().Regions {
+	for _, region := range j.pricing.GetProfile().Regions {
 		isUsed := plannedVMs[region.Name] > 0 || j.getSpec().IsEndpointRegion(region.Name)
 		if region.Name == probeRegion || probeRegion == "" && isUsed {
-			cost += region.ComputeVMCost(outage.EstimateProbeDuration(j.timers)) + j.terms.Allowances.Sum()
+			cost += region.ComputeVMCost(outage.EstimateProbeDuration(j.timers)) + j.pricing.Allowances.Sum()
 		}
 	}
 	return cost
@@ -157,20 +157,20 @@ func (w waitingJob) CountAffordableProbes(region string) float64 {
 func observeOutage(j *job) *outage.Observation {
 	c, retry := j.controller, j.dispatcher.Retry
 	o := &outage.Observation{
-		Clock:             j.cluster.clock,
-		Timers:            j.timers,
-		LastProgress:      j.dispatcher.LastProgress,
-		MarkFailure:       j.checkpoint.GetCurrentFailure(j.record.Outcome),
-		TaskFailureTime:   retry.LastFailure,
-		SeparationRefusal: c.separation.GetRefusal(),
-		Cuts:              j.publisher.Cuts(),
-		AreLinksStalled:   c.estimator.IsStalled(),
-		IsQueued:          isQueued(j),
-		PlannedDuration:   units.ConvertSeconds(j.record.Job.AdmittedPlan.GetDurationSeconds()),
-		RetryForSeconds:   j.getSpec().RetryForSeconds,
-		IsCleaningUp:      j.isCleaningUp() || j.isIdle() && j.record.Outcome != stateDone,
-		IsStopped:         j.isIdle(),
-		Job:               waitingJob{j},
+		Clock:              j.cluster.clock,
+		Timers:             j.timers,
+		LastProgress:       j.dispatcher.LastProgress,
+		LimitRecordFailure: j.checkpoint.GetCurrentFailure(j.record.Outcome),
+		TaskFailureTime:    retry.LastFailure,
+		SeparationRefusal:  c.separation.GetRefusal(),
+		Cuts:               j.publisher.Cuts(),
+		AreLinksStalled:    c.estimator.IsStalled(),
+		IsQueued:           isQueued(j),
+		PlannedDuration:    units.ConvertSeconds(j.record.Job.AdmittedPlan.GetDurationSeconds()),
+		RetryForSeconds:    j.getSpec().RetryForSeconds,
+		IsCleaningUp:       j.isCleaningUp() || j.isIdle() && j.record.Outcome != stateDone,
+		IsStopped:          j.isIdle(),
+		Job:                waitingJob{j},
 	}
 	if locations := j.getSpec().ListLocations(); retry.IsStoreFailure && retry.LocationIndex < len(locations) {
 		o.TaskFailure = outage.Reason{

@@ -28,7 +28,7 @@ func (w waitingJob) HasAnswered(reason outage.Reason) bool {
 		return hasAnswerKey(w.cluster, outage.FormatStoreKey(spec.ListLocations()[reason.LocationIndex]))
 	case reason.Cause != outage.VMs || reason.Region == "":
 		return true
-	case w.terms.GetRegion(reason.Region).MaxVMs == 0 || isInfeasible(w.job) && !w.IsProviderDown(reason.Region):
+	case w.pricing.GetRegion(reason.Region).MaxVMs == 0 || isInfeasible(w.job) && !w.IsProviderDown(reason.Region):
 		return false
 	default:
 		return w.fleet.Regions.HasAnswered(reason.Region) || !spec.IsEndpointRegion(reason.Region) ||

@@ -72,7 +72,7 @@ func TestJobThatWaitsForAHostSpendsNothingEvenAcrossARestart(t *testing.T) {
 			s.ElectLeader()
 			s.Machine.HandleCapacity(hostsWithoutWest)
 			s.RunFor(time.Minute)
-			require.InDelta(t, spent, s.Jobs[s.id].SpentNanodollars, 4*markPrice)
+			require.InDelta(t, spent, s.Jobs[s.id].SpentNanodollars, 4*limitRecordPrice)
 			s.Machine.HandleCapacity(hostsWithWest)
 			s.requireEnd(done)
 		})

@@ -23,8 +23,8 @@ type Output struct {
 	Stops []string
 	// PlanRequests are each answered by HandlePlanResult.
 	PlanRequests []*PlanRequest
-	// Marks are written to the work store. Each is answered by HandleMarkResult.
-	Marks []*wire.Mark
+	// LimitRecords are written to the work store. Each is answered by HandleLimitRecordResult.
+	LimitRecords []*wire.SpendLimitRecord
 	// Collections that succeed are each answered by HandleCollection.
 	Collections []Collection
 	// Notifications are each answered by HandleNotificationResult.
@@ -81,10 +81,10 @@ type Jobs struct {
 
 // CommandStatus says which of a job's commands would survive a loss of the replicated state.
 type CommandStatus struct {
-	// Count is the number of commands that have changed the job. A durable mark records the first MarkedCount.
-	Count, MarkedCount uint64
-	// MarkFailure is why the last mark could not be written, or nil.
-	MarkFailure error
+	// Count is the number of commands that have changed the job. A durable limit record records the first RecordedCount.
+	Count, RecordedCount uint64
+	// LimitRecordFailure is why the last limit record could not be written, or nil.
+	LimitRecordFailure error
 }
 
 // Event is a job event for the log.

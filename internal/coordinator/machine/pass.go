@@ -53,7 +53,7 @@ func (j *job) checkCompletion() {
 func markStaleAfterOutage(j *job) {
 	haveLeasesEnded := len(j.fleet.Gateways()) > 0 && !j.fleet.HasLease()
 	if j.needsGateways() &&
-		(haveLeasesEnded || j.fleet.ComputeSilence() > max(j.terms.Lease, j.fleet.Autonomy)+j.timers.Boot) {
+		(haveLeasesEnded || j.fleet.ComputeSilence() > max(j.pricing.Lease, j.fleet.Autonomy)+j.timers.Boot) {
 		j.pass.MarkStale()
 	}
 }

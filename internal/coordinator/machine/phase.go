@@ -39,7 +39,7 @@ func (j *job) reconcile() {
 	if isReleased := j.rollback.ResolveUnverifiedSpend(); isReleased {
 		j.storage.AddChanges(storage.Status)
 	}
-	j.rollback.BoundUnverifiedSpend(j.cluster.clock, j.timers.Replacement, areBootsMarked(j))
+	j.rollback.BoundUnverifiedSpend(j.cluster.clock, j.timers.Replacement, areBootsRecorded(j))
 	if j.cap.CoverForfeit() {
 		j.markRecordChanged()
 	}
@@ -67,8 +67,8 @@ func (j *job) reconcile() {
 		}
 		updateDemand(j)
 	}
-	j.rollback.UpdateUnmarkedCharges(j.cluster.clock.Now())
-	emitMark(j)
+	j.rollback.UpdateUnrecordedCharges(j.cluster.clock.Now())
+	emitLimitRecord(j)
 	publishRecordedStop(j)
 	reportOverdueStop(j)
 	updateOverlay(j)
@@ -76,10 +76,10 @@ func (j *job) reconcile() {
 
 // stopIfBlocked stops a job that lacks money, or that has waited for too long.
 func (j *job) stopIfBlocked() {
-	// A job that cannot pay for the marks of its first listing can rent no VM for it.
-	lacksMarks := j.isInFirstListing() &&
-		errors.Is(j.checkpoint.GetCurrentFailure(j.record.Outcome), funding.ErrMarkUnaffordable)
-	if j.starvation.Update(j.budget, j.cluster.clock, j.dispatcher.LastProgress) || lacksMarks {
+	// A job that cannot pay for the limit records of its first listing can rent no VM for it.
+	lacksLimitRecords := j.isInFirstListing() &&
+		errors.Is(j.checkpoint.GetCurrentFailure(j.record.Outcome), funding.ErrLimitRecordUnaffordable)
+	if j.starvation.Update(j.budget, j.cluster.clock, j.dispatcher.LastProgress) || lacksLimitRecords {
 		stopStarvedJob(j)
 	} else {
 		checkOutage(j)
@@ -156,7 +156,7 @@ func (j *job) resetObservations() {
 	j.controller = newController(j, j.controller.planner.Prices())
 	if j.record.IsAdmitted && j.record.IsListingSealed {
 		// The required cost pays for routes around the cuts, and not for chunks that would queue in front of them.
-		importLinks(j, cuts, j.timers.Persistence)
+		importLinks(j, cuts, j.timers.FleetChangeDelay)
 	}
 	j.fleet.Regions.ForgetFailures()
 	j.dispatcher.RecordProgress()

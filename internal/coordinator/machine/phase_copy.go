@@ -37,7 +37,7 @@ func (j *job) advanceCopy() {
 		MinDominantBytes: j.pass.ComputeMinDominantBytes(),
 		RangeLimit:       dispatch.FindRangeLimit(j.cluster.config.Profile, j.getSpec(), j.progress.Pass),
 		SpreadsDense:     dispatch.SpreadsSegments(j.getSpec()),
-		SourceIngress:    j.terms.GetRegion(j.getSpec().Source.Region).VMIngress,
+		SourceIngress:    j.pricing.GetRegion(j.getSpec().Source.Region).VMIngress,
 		IsThrottled:      j.controller.separation.IsThrottled(),
 		TrailingMask:     j.controller.separation.GetTrailingMask(),
 	}

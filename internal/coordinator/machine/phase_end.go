@@ -137,7 +137,7 @@ func (j *job) stopGateways() {
 }
 
 func (j *job) advanceRelease() {
-	j.controller.goal = fleet.Goal{}
+	j.controller.targetFleet = fleet.TargetFleet{}
 	j.stopGateways()
 	if len(j.fleet.Gateways()) > 0 || awaitsLostWriters(j) {
 		return
@@ -151,7 +151,7 @@ func (j *job) advanceRelease() {
 	}
 	j.ledger.ForfeitFloor()
 	if j.checkpoint.Sequence != 0 {
-		j.checkpoint.RequireMark() // After a loss of state, the previous mark would start the job again.
+		j.checkpoint.RequireLimitRecord() // After a loss of state, the previous limit record would start the job again.
 		record.StateBeforeStop = record.Job.State
 	}
 	record.Job.State = record.Outcome

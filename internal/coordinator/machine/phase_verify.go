@@ -25,7 +25,7 @@ func (j *job) isVerification() bool { return j.getSpec().Verification != nil }
 
 func (j *job) getVerifyScan() *wire.Scan { return j.progress.Pass.GetVerification().GetScan() }
 
-// copyVerification returns the checkpoint for a mark, or nil.
+// copyVerification returns the checkpoint for a limit record, or nil.
 func copyVerification(j *job) *wire.VerifyScan {
 	if j.record.Job.State.IsTerminal() {
 		return nil
@@ -60,19 +60,19 @@ func describeUnverified(j *job) quote.Verification {
 // estimateVerifyWork returns how long one gateway would take for the rest of the verification.
 func estimateVerifyWork(j *job) time.Duration {
 	scan := j.getVerifyScan()
-	return max(describeUnverified(j).EstimateWorkTime(j.terms.GetRegion(j.getSpec().Source.Region)),
+	return max(describeUnverified(j).EstimateWorkTime(j.pricing.GetRegion(j.getSpec().Source.Region)),
 		j.dispatcher.Scans.EstimateWorkTime(scan, scans.CountRemainingKeys(scan)))
 }
 
 // estimateVerifyCost returns the cost of that work.
 func estimateVerifyCost(j *job) units.Money {
-	region := j.terms.GetRegion(j.getSpec().Source.Region)
+	region := j.pricing.GetRegion(j.getSpec().Source.Region)
 	return describeUnverified(j).ComputeStoreCost(region) + region.VMPrice.ComputeCost(estimateVerifyWork(j))
 }
 
 // computeVerifyBudget returns what a verification needs beyond its spend, on new VMs.
 func computeVerifyBudget(j *job) units.Money {
-	budget := estimateVerifyCost(j).Scale(requiredCostMargin) + 2*j.terms.ComputeMinBudget(j.getSpec())
+	budget := estimateVerifyCost(j).Scale(requiredCostMargin) + 2*j.pricing.ComputeMinBudget(j.getSpec())
 	if !j.getVerifyScan().GetState().GetVerify().GetIsMeasured() {
 		budget += j.ledger.Settled() + units.Money(j.record.UnlistedCost)
 	}

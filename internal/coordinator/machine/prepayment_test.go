@@ -11,8 +11,8 @@ import (
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
 )
 
-// markPrice is that of a mark's writes at $0.005 per 1,000.
-const markPrice = prepayment.MarkWriteCount * 5000
+// limitRecordPrice is that of a limit record's writes at $0.005 per 1,000.
+const limitRecordPrice = prepayment.LimitRecordWriteCount * 5000
 
 func (s *simulator) useBucketWorkStore() {
 	for index := range s.Profile.Regions {
@@ -30,21 +30,21 @@ func newBucketScenario(t *testing.T, maxCost units.Money) *scenario {
 	return s
 }
 
-func TestMarksInABucketAreBilledWithTheirRetries(t *testing.T) {
+func TestLimitRecordsInABucketAreBilledWithTheirRetries(t *testing.T) {
 	s := newBucketScenario(t, computeCap(10*units.GB, 1.2))
 	s.IsWorkStoreReadOnly = true
 	s.Schedule(2*time.Second, func() { s.IsWorkStoreReadOnly = false })
 	s.Schedule(4*time.Second, func() { s.KillLeader(time.Second) })
 	s.startJob(0)
-	require.GreaterOrEqual(t, s.requireEnd(done).Bill.RequestNanodollars, s.MarkCount*markPrice)
+	require.GreaterOrEqual(t, s.requireEnd(done).Bill.RequestNanodollars, s.LimitRecordCount*limitRecordPrice)
 }
 
-func TestFailingMarksStopAtTheCap(t *testing.T) {
-	s := newBucketScenario(t, 10*markPrice)
+func TestFailingLimitRecordsStopAtTheCap(t *testing.T) {
+	s := newBucketScenario(t, 10*limitRecordPrice)
 	s.IsWorkStoreReadOnly = true
 	s.startJob(time.Minute)
-	require.Positive(t, s.MarkCount)
-	require.LessOrEqual(t, s.MarkCount, int64(10))
+	require.Positive(t, s.LimitRecordCount)
+	require.LessOrEqual(t, s.LimitRecordCount, int64(10))
 }
 
 func TestRestartKeepsTheSpendOfAJobThatCannotPayForItsSubmission(t *testing.T) {
@@ -74,15 +74,15 @@ func TestStatedCapCoversTheRequestsThatFinishEachDestination(t *testing.T) {
 	require.GreaterOrEqual(t, getStatedCap(1)-getStatedCap(0), int64(destinationCount*minFinishReadCount*readPrice))
 }
 
-func TestCrashBeforeTheFirstMarkForfeitsOnlyItsRequests(t *testing.T) {
-	const maxCost = 2000 * markPrice // The least step of a mark.
+func TestCrashBeforeTheFirstLimitRecordForfeitsOnlyItsRequests(t *testing.T) {
+	const maxCost = 2000 * limitRecordPrice // The least step of a limit record.
 	s := newBucketScenario(t, maxCost)
 	s.IsWorkStoreReadOnly = true
 	s.startJob(10 * time.Second)
-	attemptCount := s.MarkCount
+	attemptCount := s.LimitRecordCount
 	s.KillLeader(time.Second)
 	s.RunFor(10 * time.Second)
 	spend := s.Jobs[s.id].SpentNanodollars
-	require.GreaterOrEqual(t, spend, attemptCount*markPrice)
-	require.Less(t, spend, 2*attemptCount*markPrice)
+	require.GreaterOrEqual(t, spend, attemptCount*limitRecordPrice)
+	require.Less(t, spend, 2*attemptCount*limitRecordPrice)
 }

@@ -13,7 +13,7 @@ func applyProbePlan(j *job) {
 	spec := j.getSpec()
 	link := &hopcopyv1.Link{Src: spec.Source.Region, Dst: spec.Destinations[0].Region}
 	link.UsdPerGb = float64(j.cluster.config.Profile.CeilingPrice(link.Src, link.Dst))
-	rate := j.cluster.terms.GetRegion(link.Src).VMEgress
+	rate := j.cluster.pricing.GetRegion(link.Src).VMEgress
 	j.record.Job.Plan = &hopcopyv1.Plan{
 		ThroughputGbps: float64(rate), DurationSeconds: spec.Probe.Seconds, Vms: map[string]int32{link.Src: 1, link.Dst: 1},
 		Routes: []*hopcopyv1.Route{{Gbps: float64(rate), Links: []*hopcopyv1.Link{link}, DestinationMask: 1}},

@@ -33,8 +33,8 @@ func describeJob(j *job) replan.Job {
 		SegmentBytes:        j.dispatcher.Queue.MaxPayloadBytes,
 		IsAdmitted:          j.record.IsAdmitted,
 		PacketOverhead:      cmp.Or(j.cluster.config.PacketOverhead, j.cluster.config.Profile.PacketOverhead()),
-		Lease:               j.cluster.terms.ComputeQuotedLease(),
-		BootCost:            j.cluster.terms.Allowances.VM.BootCost,
+		Lease:               j.cluster.pricing.ComputeQuotedLease(),
+		BootCost:            j.cluster.pricing.Allowances.VM.BootCost,
 	}
 	if j.record.IsAdmitted {
 		request.WorkLimit = solver.ControlWorkLimit
@@ -45,7 +45,7 @@ func describeJob(j *job) replan.Job {
 	if size := newSizer(j).MaxChunkBytes; size > units.Bytes(j.record.ChunkBytes) {
 		request.PartBytes = size
 	}
-	cleanupMargin := j.cluster.terms.CoverFilters(j.getSpec()).ComputeCleanupMargin(j.getSpec())
+	cleanupMargin := j.cluster.pricing.CoverFilters(j.getSpec()).ComputeCleanupMargin(j.getSpec())
 	described := replan.Job{
 		Quote: request,
 		Expected: content.EstimateWork(
@@ -68,14 +68,14 @@ func describeJob(j *job) replan.Job {
 		described.Reserve += units.Money(g.Record.Counters.Held) // It is withheld until the last chunk has arrived.
 	}
 	// A stated cap must cover the finish. Later, only a plan that can spare it leaves it unspent.
-	if restart := describeRestart(j); j.record.IsAdmitted {
+	if restart := buildRestartCostModel(j); j.record.IsAdmitted {
 		described.Reserve += restart.EstimateFinishCost() + (j.ledger.Settled() + j.budget.PlannedCost).Scale(lateOutageShare)
 	} else {
 		described.Quote.Spent += restart.EstimateFinishCost() + estimateComparisonCost(j)
 		described.Quote.UnplannedCost = restart.ComputeMaxAttributeCost() + restart.UnpaidCost
 	}
 	if j.pass.NeedsRepeat() {
-		described.Reserve += describeRestart(j).EstimateListingCost() + units.Money(j.record.UnlistedCost)
+		described.Reserve += buildRestartCostModel(j).EstimateListingCost() + units.Money(j.record.UnlistedCost)
 	}
 	addRestores(j, &described)
 	if j.controller.estimator.HasMeasuredOverhead() {
@@ -137,8 +137,8 @@ func assessBudget(j *job) *funding.Budget {
 		content := j.pass.DescribeContent()
 		undelivered := content.EstimateWork(j.dispatcher.ListUndeliveredDemands(0))
 		unsent := content.EstimateWork(listLeastDemands(j))
-		projection.PlannedCost = funding.ComputeWorkCost(j.terms, j.getSpec(), undelivered, prices.Planned)
-		projection.CheapestCost = funding.ComputeWorkCost(j.terms, j.getSpec(), unsent, prices.Cheapest)
+		projection.PlannedCost = funding.ComputeWorkCost(j.pricing, j.getSpec(), undelivered, prices.Planned)
+		projection.CheapestCost = funding.ComputeWorkCost(j.pricing, j.getSpec(), unsent, prices.Cheapest)
 		projection.PlannedCost += c.planner.CatchUpCost()
 		projection.CheapestCost += c.planner.CatchUpCost()
 		projection.RemainingTime = c.estimateRemainingTime(unsent)
@@ -147,12 +147,12 @@ func assessBudget(j *job) *funding.Budget {
 		projection.MaxForfeit = c.forecast.SpendLimit() - j.ledger.Settled() // Forfeits count toward that limit.
 		projection.ForecastTime = units.ConvertSeconds(c.forecast.Plan().Message.GetDurationSeconds())
 	}
-	return funding.Assess(projection, j.terms, j.checkpoint, j.fleet)
+	return funding.Assess(projection, j.pricing, j.checkpoint, j.fleet)
 }
 
-func describeRestart(j *job) funding.Restart {
-	return funding.Restart{
-		Terms:             j.terms,
+func buildRestartCostModel(j *job) funding.RestartCostModel {
+	return funding.RestartCostModel{
+		Pricing:           j.pricing,
 		Record:            j.record,
 		Backlog:           &j.dispatcher.Queue.Backlog,
 		Content:           j.pass.DescribeContent(),
@@ -169,12 +169,12 @@ func countListedObjects(j *job) int64 {
 
 // computeRequiredBudget returns what a paused job needs beyond its spend. It exceeds the budget that was too small.
 func computeRequiredBudget(j *job, insufficientBudget units.Money) units.Money {
-	required := describeRestart(j).ComputeRequiredBudget(j.dispatcher.CountFailedBytes())
+	required := buildRestartCostModel(j).ComputeRequiredBudget(j.dispatcher.CountFailedBytes())
 	if j.isVerification() {
 		required = computeVerifyBudget(j)
 	}
 	return max(
 		required,
-		min(insufficientBudget, j.cap.GetAmount()-j.ledger.Settled())+j.terms.ComputeMinBudget(j.getSpec()),
+		min(insufficientBudget, j.cap.GetAmount()-j.ledger.Settled())+j.pricing.ComputeMinBudget(j.getSpec()),
 	)
 }

@@ -17,10 +17,10 @@ const orphanRetryInterval = 5 * time.Second
 
 // providerView holds what the provisioner has reported about all jobs' VMs, and passes it to their fleets.
 type providerView struct {
-	terms  *funding.Terms
-	clock  *policy.Clock
-	table  *jobTable
-	output *Output
+	pricing *funding.RentalPricing
+	clock   *policy.Clock
+	table   *jobTable
+	output  *Output
 
 	// failure is set while the provider cannot list VMs. Starts would then fail with an unknown outcome.
 	failure error
@@ -36,7 +36,7 @@ type providerView struct {
 
 func (p *providerView) updateQuotas() {
 	p.quotas = allocation.Quotas{}
-	for _, region := range p.terms.GetProfile().Regions {
+	for _, region := range p.pricing.GetProfile().Regions {
 		quota := allocation.Quota{MaxVMs: region.MaxVMs, Provider: region.Provider, ProviderMaxVMs: region.ProviderMaxVMs}
 		if p.vmCounts != nil {
 			quota.MaxVMs = min(quota.MaxVMs, p.vmCounts[region.Name])
@@ -58,7 +58,7 @@ func (p *providerView) describeShortage(region string) string {
 	if limit := p.getVMLimit(region); limit > 0 {
 		return fmt.Sprintf("other jobs use all %d", limit)
 	}
-	if p.terms.GetRegion(region).MaxVMs == 0 {
+	if p.pricing.GetRegion(region).MaxVMs == 0 {
 		return "the coordinator allows none, by its restrictions of regions and countries, or by max_vms"
 	}
 	return "the provider has none"

@@ -41,9 +41,9 @@ func TestStoppedJobKeepsItsCountsAndBillAfterAStateLoss(t *testing.T) {
 					require.Equal(t, expected.IsComplete, after.Destinations[index].IsComplete)
 				}
 
-				markCount := s.MarkCount
+				limitRecordCount := s.LimitRecordCount
 				s.ElectLeader()
-				require.Equal(t, markCount, s.MarkCount, "a leader change writes no mark for a stopped job")
+				require.Equal(t, limitRecordCount, s.LimitRecordCount, "a leader change writes no limit record for a stopped job")
 				if state == paused {
 					require.NoError(t, s.Machine.ResumeJob(s.id, nil))
 					require.Equal(t, s.requireEnd(done).BytesTotal, s.data.SentBytes)
@@ -75,7 +75,7 @@ func TestUndeliveredWebhookEventSurvivesAStateLoss(t *testing.T) {
 	}
 }
 
-func TestRestartDoesNotChargeAMarkThatWasNeverWritten(t *testing.T) {
+func TestRestartDoesNotChargeALimitRecordThatWasNeverWritten(t *testing.T) {
 	s := newBucketScenario(t, computeCap(10*units.GB, 2))
 	s.spec.RetryForSeconds = new(60.0)
 	s.IsWorkStoreReadOnly = true
@@ -85,8 +85,8 @@ func TestRestartDoesNotChargeAMarkThatWasNeverWritten(t *testing.T) {
 	s.IsWorkStoreReadOnly = false
 	s.KillLeader(time.Second)
 	s.RunFor(5 * time.Second)
-	const submissionPrice = 2 * markPrice
-	require.LessOrEqual(t, s.requireEnd(paused).SpentNanodollars, s.MarkCount*markPrice+submissionPrice)
+	const submissionPrice = 2 * limitRecordPrice
+	require.LessOrEqual(t, s.requireEnd(paused).SpentNanodollars, s.LimitRecordCount*limitRecordPrice+submissionPrice)
 }
 
 func TestWebhookEventSurvivesAStateLossDuringItsFirstDelivery(t *testing.T) {
@@ -144,8 +144,8 @@ func TestJobWithStagedPartsFinishesWithinItsCapAfterAStateLoss(t *testing.T) {
 			for index := range lossCount {
 				s.RestoreBackup(map[string][]byte{})
 				s.RunUntil(func() bool { return s.CountEvents("recovered") > index })
-				mark := s.Marks[s.id]
-				s.RunUntil(func() bool { return s.Marks[s.id] != mark })
+				limitRecord := s.LimitRecords[s.id]
+				s.RunUntil(func() bool { return s.LimitRecords[s.id] != limitRecord })
 			}
 			s.requireEnd(done)
 		})

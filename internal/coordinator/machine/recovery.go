@@ -16,52 +16,58 @@ import (
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// compareWithMark withholds the money that records newer than the restored ones could have committed.
-// mark is nil if the work store has none.
-func compareWithMark(j *job, mark *wire.Mark) {
+// compareWithLimitRecord withholds the money that records newer than the restored ones could have committed.
+// limitRecord is nil if the work store has none.
+func compareWithLimitRecord(j *job, limitRecord *wire.SpendLimitRecord) {
 	switch {
-	case mark == nil && j.ledger.SumCommitments() == 0: // Without a durable mark, the job could commit nothing.
+	case limitRecord == nil && j.ledger.SumCommitments() == 0: // Without a durable limit record, the job could commit nothing.
 		submissionCost := j.cluster.requestPricer.PriceSubmission(j.getSpec()).Cost
 		attemptCost := j.checkpoint.BoundAttemptCost(j.record.Job.SubmitTime.AsTime())
 		j.ledger.WithholdUpTo(min(j.checkpoint.Amount, submissionCost+attemptCost))
 		return
-	case mark == nil:
-	case mark.Job.Spec == nil:
-		mark = replaceCorruptMark(j, mark.Sequence)
+	case limitRecord == nil:
+	case limitRecord.Job.Spec == nil:
+		limitRecord = replaceCorruptLimitRecord(j, limitRecord.Sequence)
 	default:
-		// The cap may not pay for another mark.
-		j.checkpoint.Durable.MaxCost = units.Money(mark.Job.MaxCostNanodollars)
-		j.checkpoint.Durable.CommandCount = mark.CommandCount
+		// The cap may not pay for another limit record.
+		j.checkpoint.Durable.MaxCost = units.Money(limitRecord.Job.MaxCostNanodollars)
+		j.checkpoint.Durable.CommandCount = limitRecord.CommandCount
 	}
-	if mark.GetSequence() > j.checkpoint.Sequence {
-		rebuildFromMark(j, mark)
+	if limitRecord.GetSequence() > j.checkpoint.Sequence {
+		rebuildFromLimitRecord(j, limitRecord)
 		return
 	}
 	bound := j.checkpoint.Amount
-	if mark != nil {
-		bound = min(bound, units.Money(mark.Amount))
-		j.checkpoint.RestoreMark(mark.Sequence, bound, summarizeForMark(mark))
+	if limitRecord != nil {
+		bound = min(bound, units.Money(limitRecord.Amount))
+		j.checkpoint.RestoreLimitRecord(limitRecord.Sequence, bound, summarizeForLimitRecord(limitRecord))
 	}
 	if !j.fleet.HasExactRecords {
 		j.ledger.WithholdUpTo(bound)
 	}
 }
 
-// replaceCorruptMark returns nil if the records cover the mark. Otherwise it assumes the whole cap.
-func replaceCorruptMark(j *job, sequence uint64) *wire.Mark {
-	j.AddEvent("recovered", "spend mark %016x in the work store is corrupt", sequence)
+// replaceCorruptLimitRecord returns nil if the records cover the limit record. Otherwise it assumes the whole cap.
+func replaceCorruptLimitRecord(j *job, sequence uint64) *wire.SpendLimitRecord {
+	j.AddEvent("recovered", "spend limit record %016x in the work store is corrupt", sequence)
 	if sequence <= j.checkpoint.Sequence {
 		return nil
 	}
-	return buildMark(j, sequence, max(units.Money(j.record.Job.MaxCostNanodollars), j.checkpoint.Amount), buildView(j))
+	return buildLimitRecord(
+		j,
+		sequence,
+		max(units.Money(j.record.Job.MaxCostNanodollars), j.checkpoint.Amount),
+		buildView(j),
+	)
 }
 
-// rebuildFromMark replaces records that are older than mark, or missing. The whole mark counts as spent,
-// and a new listing pass finds what the destinations hold.
-func rebuildFromMark(j *job, mark *wire.Mark) {
-	// A stopped job's later mark has the final cost of these VMs, whereas a restored release counts its whole lease.
-	hasFinalCosts := !mark.Job.State.IsActive()
-	for _, g := range j.fleet.Gateways() { // The mark covers each account, and the VM is stopped as an orphan.
+// rebuildFromLimitRecord replaces records that are older than limitRecord, or missing. The whole limit record counts as
+// spent, and a new listing pass finds what the destinations hold.
+func rebuildFromLimitRecord(j *job, limitRecord *wire.SpendLimitRecord) {
+	// A stopped job's later limit record has the final cost of these VMs, whereas a restored release counts its whole
+	// lease.
+	hasFinalCosts := !limitRecord.Job.State.IsActive()
+	for _, g := range j.fleet.Gateways() { // The limit record covers each account, and the VM is stopped as an orphan.
 		if hasFinalCosts {
 			g.Account.Discard()
 		} else {
@@ -70,23 +76,27 @@ func rebuildFromMark(j *job, mark *wire.Mark) {
 		fleetOwner{j}.FenceGateway(g)
 		j.fleet.RemoveGateway(g)
 	}
-	j.ledger.ReleaseUnverified() // It stems from an older mark, which may have been higher.
-	j.ledger.WithholdUpTo(units.Money(mark.Amount))
+	j.ledger.ReleaseUnverified() // It stems from an older limit record, which may have been higher.
+	j.ledger.WithholdUpTo(units.Money(limitRecord.Amount))
 	j.ledger.ForfeitUnverified()
 	j.ledger.ForfeitFloor()
 	discardSegments(j)
-	j.progress.WorkStoreLossUnixNanos = mark.WorkStoreLossUnixNanos
-	j.checkpoint.Sequence = mark.Sequence
-	j.checkpoint.Amount = units.Money(mark.Amount)
-	j.checkpoint.HasFinalMark = mark.HasFinalMark
-	if mark.Job.State.IsTerminal() { // A finished job spends no more, so mark remains valid.
-		j.checkpoint.RestoreMark(mark.Sequence, units.Money(mark.Amount), summarizeForMark(mark))
+	j.progress.WorkStoreLossUnixNanos = limitRecord.WorkStoreLossUnixNanos
+	j.checkpoint.Sequence = limitRecord.Sequence
+	j.checkpoint.Amount = units.Money(limitRecord.Amount)
+	j.checkpoint.HasFinalLimitRecord = limitRecord.HasFinalLimitRecord
+	if limitRecord.Job.State.IsTerminal() { // A finished job spends no more, so limitRecord remains valid.
+		j.checkpoint.RestoreLimitRecord(
+			limitRecord.Sequence,
+			units.Money(limitRecord.Amount),
+			summarizeForLimitRecord(limitRecord),
+		)
 	} else {
-		j.checkpoint.RequireMark()
+		j.checkpoint.RequireLimitRecord()
 	}
 
 	record := j.record
-	view := proto.CloneOf(mark.Job)
+	view := proto.CloneOf(limitRecord.Job)
 	if view.Bill == nil {
 		view.Bill = record.Job.Bill
 	} else {
@@ -95,29 +105,29 @@ func rebuildFromMark(j *job, mark *wire.Mark) {
 	view.Events = record.Job.Events
 	view.AdmittedPlan = cmp.Or(record.Job.AdmittedPlan, view.AdmittedPlan)
 	record.Job = view
-	attributeMarkedSpend(j, mark)
-	record.ChunkBytes = mark.ChunkBytes
-	record.MinPartBytes = mark.MinPartBytes
-	record.HasSourceRevisions = mark.HasSourceRevisions
-	record.IsAdmitted = mark.IsAdmitted
-	record.UnloweredMaxCost = mark.UnloweredMaxCost
-	record.CommandCount = mark.CommandCount
-	record.AnsweredMask = mark.AnsweredMask
+	attributeRecordedSpend(j, limitRecord)
+	record.ChunkBytes = limitRecord.ChunkBytes
+	record.MinPartBytes = limitRecord.MinPartBytes
+	record.HasSourceRevisions = limitRecord.HasSourceRevisions
+	record.IsAdmitted = limitRecord.IsAdmitted
+	record.UnloweredMaxCost = limitRecord.UnloweredMaxCost
+	record.CommandCount = limitRecord.CommandCount
+	record.AnsweredMask = limitRecord.AnsweredMask
 	j.outages.Reset()
-	if len(mark.RequestIds) > 0 { // The marks of earlier releases have none.
-		record.RequestIds = slices.Clone(mark.RequestIds)
-		record.RequestSpecHashes = mark.RequestSpecHashes
+	if len(limitRecord.RequestIds) > 0 { // The limit records of earlier releases have none.
+		record.RequestIds = slices.Clone(limitRecord.RequestIds)
+		record.RequestSpecHashes = limitRecord.RequestSpecHashes
 	}
-	if len(mark.PendingNotifications) > 0 {
-		record.PendingNotifications = mark.PendingNotifications
+	if len(limitRecord.PendingNotifications) > 0 {
+		record.PendingNotifications = limitRecord.PendingNotifications
 	}
 	record.Phase = phaseIdle
 	record.StateBeforeStop = stateUnspecified
 	record.Outcome = view.State
-	stopCause := storage.MigrateStopCause(mark.StopCause, view.Reason)
+	stopCause := storage.MigrateStopCause(limitRecord.StopCause, view.Reason)
 	record.StopCause = stopCause
-	record.UnlistedCost = mark.RemainingCost
-	record.FirstListingCost = mark.FirstListingCost
+	record.UnlistedCost = limitRecord.RemainingCost
+	record.FirstListingCost = limitRecord.FirstListingCost
 	record.RequiredBudget = max(view.RequiredCostNanodollars-view.SpentNanodollars, 0)
 	record.EndUnixNanos = view.SubmitTime.AsTime().Add(units.ConvertSeconds(view.ElapsedSeconds)).UnixNano()
 	j.controller = newController(j, replan.Prices{})
@@ -125,39 +135,41 @@ func rebuildFromMark(j *job, mark *wire.Mark) {
 	j.AddEvent("recovered", "the coordinator's state was older than the work store's; %v counts as spent",
 		j.ledger.Settled())
 	j.pass.RestoreCounts(view)
-	reportedPass := cmp.Or(mark.ReportedPass, view.Pass)
+	reportedPass := cmp.Or(limitRecord.ReportedPass, view.Pass)
 	if view.State.IsTerminal() {
 		view.Pass = reportedPass
 		return
 	}
-	fencePeers(j, mark.DestinationGateways)
-	restoreSourceFingerprint(j, mark.SourceFingerprint)
+	fencePeers(j, limitRecord.DestinationGateways)
+	restoreSourceFingerprint(j, limitRecord.SourceFingerprint)
 	wasActive := view.State.IsActive()
 	if wasActive {
-		addForgottenWriters(j, mark.DestinationGateways)
-		record.CompletedMask = 0 // The job may have deleted a completion marker since the mark.
+		addForgottenWriters(j, limitRecord.DestinationGateways)
+		record.CompletedMask = 0 // The job may have deleted a completion marker since the limit record.
 	}
-	markedCounts := status.CopyReportedPass(record, j.progress)
-	markedCounts.Number = reportedPass
+	recordedCounts := status.CopyReportedPass(record, j.progress)
+	recordedCounts.Number = reportedPass
 	record.JobKey = j.cluster.ids.generateBytes(jobKeySize)
-	view.Pass += passes.MaxRepeatCount // Passes may have started after the mark.
+	view.Pass += passes.MaxRepeatCount // Passes may have started after the limit record.
 	j.startPass()
-	j.progress.EarlierStagedBytes = mark.StagedBytes
-	dispatch.RestoreVerification(j.dispatcher, mark.Verification)
+	j.progress.EarlierStagedBytes = limitRecord.StagedBytes
+	dispatch.RestoreVerification(j.dispatcher, limitRecord.Verification)
 	if record.IsAdmitted || !wasActive {
-		j.progress.PreviousPass = markedCounts
+		j.progress.PreviousPass = recordedCounts
 	}
 	if wasActive {
 		j.activate()
 	} else {
 		record.RequiredBudget = max(record.RequiredBudget, int64(computeRequiredBudget(j, 0)))
 	}
-	if mark.Outcome == stateCanceled || mark.Outcome == stateFailed || mark.Outcome == statePaused && wasActive {
-		j.end(mark.Outcome, stopCause, mark.Job.Reason)
+	if limitRecord.Outcome == stateCanceled || limitRecord.Outcome == stateFailed ||
+		limitRecord.Outcome == statePaused && wasActive {
+		j.end(limitRecord.Outcome, stopCause, limitRecord.Job.Reason)
 	}
 }
 
-// adoptBill makes the job's counters agree with the bill in the mark of a stopped job, which is net of its discounts.
+// adoptBill makes the job's counters agree with the bill in the limit record of a stopped job, which is net of its
+// discounts.
 func adoptBill(j *job, view *hopcopyv1.Job) {
 	j.progress.ResentCost = view.Bill.RetryNanodollars
 	j.progress.ResentBytes = view.BytesResent
@@ -166,15 +178,15 @@ func adoptBill(j *job, view *hopcopyv1.Job) {
 	}
 }
 
-// applyWorkStoreLoss withholds the cap of an unfinished job, once for each declared loss of the work store. The marks
-// that the job last spent from may be gone. Gateways that confirm the records release the amount.
+// applyWorkStoreLoss withholds the cap of an unfinished job, once for each declared loss of the work store. The limit
+// records that the job last spent from may be gone. Gateways that confirm the records release the amount.
 func applyWorkStoreLoss(j *job) {
 	lossUnixNanos := j.cluster.config.WorkStoreLossUnixNanos
 	if j.progress.WorkStoreLossUnixNanos == lossUnixNanos || j.record.Job.State.IsTerminal() {
 		return
 	}
 	j.progress.WorkStoreLossUnixNanos = lossUnixNanos
-	j.checkpoint.RequireMark()
+	j.checkpoint.RequireLimitRecord()
 	// A resume since the backup may have undone the monthly budget's lowering.
 	maxCost := j.cap.GetCeiling()
 	if j.cap.IsSet() && maxCost > j.ledger.Committed() {

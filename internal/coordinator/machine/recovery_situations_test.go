@@ -63,7 +63,7 @@ func TestCancelIsReportedAtAnExhaustedCap(t *testing.T) {
 	s.requireEnd(paused)
 	require.NoError(t, s.Machine.ResumeJob(s.id, new(s.Jobs[s.id].CommittedNanodollars)))
 	s.requireEnd(paused)
-	s.RunUntil(func() bool { return s.Commands[s.id].MarkedCount == s.Commands[s.id].Count })
+	s.RunUntil(func() bool { return s.Commands[s.id].RecordedCount == s.Commands[s.id].Count })
 	s.RestoreBackup(map[string][]byte{})
 	s.RunFor(2 * time.Second)
 	require.InEpsilon(t, s.Jobs[s.id].MaxCostNanodollars, s.Jobs[s.id].SpentNanodollars, 0.0001)
@@ -71,21 +71,22 @@ func TestCancelIsReportedAtAnExhaustedCap(t *testing.T) {
 	s.requireEnd(canceled)
 }
 
-func TestRollbackForfeitsNoMoreThanTheNewestMark(t *testing.T) {
+func TestRollbackForfeitsNoMoreThanTheNewestLimitRecord(t *testing.T) {
 	s := newCloudScenario(t, looseCap, nil)
 	s.startSteadyJob()
-	// The new leader stores what it withholds up to the present mark, until the gateways have confirmed its records.
+	// The new leader stores what it withholds up to the present limit record, until the gateways have confirmed its
+	// records.
 	s.KillLeader(0)
 	s.PartitionedUntil = s.Now.Add(time.Second)
 	s.RunFor(500 * time.Millisecond)
 	backup := maps.Clone(s.Records)
-	olderAmount := s.Marks[s.id].Amount
+	olderAmount := s.LimitRecords[s.id].Amount
 	s.RunFor(2 * time.Second)
 	require.NoError(t, s.Machine.PauseJob(s.id))
 	loweredCap := s.requireEnd(paused).CommittedNanodollars
 	require.NoError(t, s.Machine.ResumeJob(s.id, &loweredCap))
 	s.requireEnd(paused)
-	newestAmount := s.Marks[s.id].Amount
+	newestAmount := s.LimitRecords[s.id].Amount
 	require.Less(t, newestAmount, olderAmount)
 	s.RestoreBackup(backup)
 	s.RunFor(10 * time.Second)

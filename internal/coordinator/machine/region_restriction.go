@@ -14,7 +14,7 @@ import (
 // A repeated submit can change the former, and a restart the latter.
 func isRegionAllowed(j *job, name string) bool {
 	spec := j.getSpec()
-	region := j.cluster.terms.GetRegion(name)
+	region := j.cluster.pricing.GetRegion(name)
 	return region.MaxVMs > 0 && quote.CanUseRegion(spec, region) &&
 		(spec.Strategy != string(solver.Direct) || spec.IsEndpointRegion(name))
 }

@@ -53,7 +53,7 @@ func TestGatewaysWithFinalLeasesAreReplacedBeforeTheirTermination(t *testing.T) 
 	}
 }
 
-func TestSpendMarkCoversTheShutdownOfEveryVM(t *testing.T) {
+func TestSpendLimitRecordCoversTheShutdownOfEveryVM(t *testing.T) {
 	t.Parallel()
 	s, jobID := startWithFinalLeases(t, 248*units.Dollar)
 	worstBill := units.Money(s.Provider.ComputeBill(jobID))
@@ -61,7 +61,7 @@ func TestSpendMarkCoversTheShutdownOfEveryVM(t *testing.T) {
 		worstBill += vm.Region.VMPrice.ComputeCost(vm.ProviderDeadline.Sub(s.Now) + shutdownTime)
 	}
 	require.GreaterOrEqual(t, s.Jobs[jobID].CommittedNanodollars, int64(worstBill))
-	require.GreaterOrEqual(t, s.Marks[jobID].Amount, int64(worstBill))
+	require.GreaterOrEqual(t, s.LimitRecords[jobID].Amount, int64(worstBill))
 }
 
 func TestQuotaRefusalIsNamedAndLosesNoVM(t *testing.T) {

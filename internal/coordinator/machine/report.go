@@ -44,7 +44,7 @@ func (h *reportHandler) HandleReport(gatewayID string, streamID uint64, report *
 	if report.Final {
 		closingBytes := fleet.ClosingBytes + g.Stream.EstimateUnreadBytes() + units.Bytes(g.Record.UnmeteredBytes)
 		isStopping := g.State() == fleet.Stopping
-		g.Settle(units.Money(report.Spent+report.Held) + j.terms.ControlPrice.ComputeCost(closingBytes))
+		g.Settle(units.Money(report.Spent+report.Held) + j.pricing.ControlPrice.ComputeCost(closingBytes))
 		if isStopping {
 			offerVM(j, g)
 		}
@@ -61,7 +61,7 @@ func applyReport(j *job, g *fleet.Gateway, report *wire.Report) error {
 	samples := report.Samples
 	batches := report.ListBatches
 	results := report.Results
-	requireBootMark(j, g, report)
+	requireBootLimitRecord(j, g, report)
 	wasUnverified := g.IsUnverified() // Its last report may precede a change of prices.
 	previous := g.ApplyReport(report)
 	g.Account.CreditDiscounts(openTiers(j), previous, report, j.cluster.clock.Now())
@@ -112,10 +112,10 @@ func reportsImpossibleSpend(j *job, g *fleet.Gateway) bool {
 	const maxProfileError = 4
 	price := j.cluster.config.Profile.HighestPrice(g.Region)
 	egress := j.controller.estimates.GetPortProbe(estimator.Port{Region: g.Region}).Rate
-	egress = max(egress, j.cluster.terms.GetRegion(g.Region).VMEgress)
+	egress = max(egress, j.cluster.pricing.GetRegion(g.Region).VMEgress)
 	rate := units.SpendRate(maxProfileError * egress.BytesPerSecond() * float64(price))
 	return g.ExceedsSpendRate(rate,
-		max(price, j.cluster.terms.ControlPrice).ComputeCost(units.Bytes(g.Record.BufferBytes)))
+		max(price, j.cluster.pricing.ControlPrice).ComputeCost(units.Bytes(g.Record.BufferBytes)))
 }
 
 // checkSpendOfBytes fails once the spend of relay g exceeds the price of its billed bytes by the cost of its buffer.
@@ -123,7 +123,7 @@ func reportsImpossibleSpend(j *job, g *fleet.Gateway) bool {
 func checkSpendOfBytes(j *job, g *fleet.Gateway, previous *wire.Report) error {
 	const priceTolerance = 1.01
 	network := j.cluster.config.Profile
-	highestPrice := max(network.HighestPrice(g.Region), j.cluster.terms.ControlPrice)
+	highestPrice := max(network.HighestPrice(g.Region), j.cluster.pricing.ControlPrice)
 	computeCost := func(report *wire.Report) (cost units.Money) {
 		for _, link := range report.Links {
 			price := highestPrice

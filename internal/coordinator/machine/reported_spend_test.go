@@ -39,14 +39,14 @@ func TestRestartWithAnotherVMPriceDoesNotRepriceThePast(t *testing.T) {
 	}
 }
 
-// rollBackWithinOneMark returns the spend that was reported after the records to which it rolls back.
-func (s *scenario) rollBackWithinOneMark() int64 {
+// rollBackWithinOneLimitRecord returns the spend that was reported after the records to which it rolls back.
+func (s *scenario) rollBackWithinOneLimitRecord() int64 {
 	for {
 		backup := maps.Clone(s.Records)
-		mark := s.Marks[s.id]
+		limitRecord := s.LimitRecords[s.id]
 		backupSpend := s.Jobs[s.id].SpentNanodollars
 		s.RunUntil(func() bool { return s.Jobs[s.id].SpentNanodollars > backupSpend })
-		if s.Marks[s.id] == mark {
+		if s.LimitRecords[s.id] == limitRecord {
 			s.RestoreBackup(backup)
 			return s.Jobs[s.id].SpentNanodollars
 		}
@@ -58,7 +58,7 @@ func TestSpendDoesNotDecreaseWhileNoGatewayConfirmsARollback(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newCloudScenario(t, looseCap, nil)
 			s.startSteadyJob()
-			reportedSpend := s.rollBackWithinOneMark()
+			reportedSpend := s.rollBackWithinOneLimitRecord()
 			before := s.Jobs[s.id]
 			if areGatewaysDead {
 				s.KillAllProcesses(0)
@@ -100,7 +100,7 @@ func TestAbandonedHandshakesAreChargedUpToWhatTheLifetimeAllows(t *testing.T) {
 
 func TestSpendDoesNotDecreaseAfterARollbackToABoot(t *testing.T) {
 	s := newCloudScenario(t, looseCap, nil)
-	s.LeaseDuration = 10 * time.Minute // No renewal causes a mark.
+	s.LeaseDuration = 10 * time.Minute // No renewal causes a limit record.
 	s.ElectLeader()
 	s.data, s.spec = s.addDataset(units.MB, 200, 1000*units.Dollar)
 	s.data.SegmentsPerStep = 0.1

@@ -40,14 +40,14 @@ func (m *Machine) restoreRecord(j *job, record *wire.Record) error {
 		proto.Merge(j.progress, record.GetProgress())
 		j.ledger.RestoreTotals(units.Money(j.progress.ClosedSpend), units.Money(j.progress.UnverifiedSpend),
 			units.Money(j.progress.SpendFloor))
-		j.checkpoint.Sequence = j.progress.MarkSequence
-		j.checkpoint.Amount = units.Money(j.progress.MarkAmount)
-		j.checkpoint.HasFinalMark = j.progress.HasFinalMark
+		j.checkpoint.Sequence = j.progress.LimitRecordSequence
+		j.checkpoint.Amount = units.Money(j.progress.LimitRecordAmount)
+		j.checkpoint.HasFinalLimitRecord = j.progress.HasFinalLimitRecord
 	case record.GetSegment().GetSegment() != nil:
 		j.dispatcher.Queue.RestoreSegment(record.GetSegment())
 	case record.GetGateway().GetPeer() != nil && record.GetGateway().GetAccount() != nil:
 		stored := record.GetGateway()
-		region := m.cluster.terms.GetRegion(stored.Peer.Region).SelectVMType(stored.Account.InstanceType)
+		region := m.cluster.pricing.GetRegion(stored.Peer.Region).SelectVMType(stored.Account.InstanceType)
 		g := j.fleet.RestoreGateway(stored, j.ledger.RestoreAccount(region, stored.Account))
 		m.cluster.gatewaysByID[g.ID] = ownedGateway{g, j}
 		return j.dispatcher.RestoreTasks(g)
@@ -57,24 +57,30 @@ func (m *Machine) restoreRecord(j *job, record *wire.Record) error {
 	return nil
 }
 
-// newJobForMark returns the job of a mark whose records are lost, for compareWithMark.
-func newJobForMark(c *cluster, mark *wire.Mark) *job {
-	return newJob(c, &wire.JobRecord{Job: &hopcopyv1.Job{Id: mark.Job.Id, Spec: mark.Job.Spec, Bill: &hopcopyv1.Bill{}}})
+// newJobForLimitRecord returns the job of a limit record whose records are lost, for compareWithLimitRecord.
+func newJobForLimitRecord(c *cluster, limitRecord *wire.SpendLimitRecord) *job {
+	return newJob(
+		c,
+		&wire.JobRecord{Job: &hopcopyv1.Job{Id: limitRecord.Job.Id, Spec: limitRecord.Job.Spec, Bill: &hopcopyv1.Bill{}}},
+	)
 }
 
-// FinishRestore compares the restored records with marks, the newest mark of each job in the work store.
-// A mark without a job spec stands for a corrupt file.
-func (m *Machine) FinishRestore(marks []*wire.Mark) {
+// FinishRestore compares the restored records with limit records, the newest limit record of each job in the work
+// store. A limit record without a job spec stands for a corrupt file.
+func (m *Machine) FinishRestore(limitRecords []*wire.SpendLimitRecord) {
 	m.dropBatchedJobs()
-	marks = rebuildFinishedJobs(m.cluster, slices.DeleteFunc(slices.Clone(marks), func(mark *wire.Mark) bool {
-		return m.IsRestoredInBatch(mark.Job.Id)
-	}))
+	limitRecords = rebuildFinishedJobs(
+		m.cluster,
+		slices.DeleteFunc(slices.Clone(limitRecords), func(limitRecord *wire.SpendLimitRecord) bool {
+			return m.IsRestoredInBatch(limitRecord.Job.Id)
+		}),
+	)
 	m.cluster.setFinishedTable(m.cluster.finished.table)
-	marksByJobID := map[string]*wire.Mark{}
-	for _, mark := range marks {
-		marksByJobID[mark.Job.Id] = mark
-		if m.cluster.jobsByID[mark.Job.Id] == nil && mark.Job.Spec != nil {
-			m.cluster.addJob(newJobForMark(m.cluster, mark))
+	limitRecordsByJobID := map[string]*wire.SpendLimitRecord{}
+	for _, limitRecord := range limitRecords {
+		limitRecordsByJobID[limitRecord.Job.Id] = limitRecord
+		if m.cluster.jobsByID[limitRecord.Job.Id] == nil && limitRecord.Job.Spec != nil {
+			m.cluster.addJob(newJobForLimitRecord(m.cluster, limitRecord))
 		}
 	}
 	m.cluster.finished.restoredIDHashes = nil
@@ -84,7 +90,7 @@ func (m *Machine) FinishRestore(marks []*wire.Mark) {
 		j.rollback.FinishRestore(j.progress.TopologyEpoch, isExact)
 		attributeRestoredSpend(j)
 		j.storage.AddChanges(storage.Status)
-		compareWithMark(j, stopAbandonedJob(j, marksByJobID[j.id]))
+		compareWithLimitRecord(j, stopAbandonedJob(j, limitRecordsByJobID[j.id]))
 		adoptPendingEvents(j)
 		reportTakeover(j)
 		if !j.isIdle() && !j.fleet.HasLease() {

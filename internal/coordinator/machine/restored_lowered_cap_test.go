@@ -28,7 +28,7 @@ func TestRestoredWorkStoreForfeitsTheCapThatTheMonthlyBudgetHadLowered(t *testin
 					g.Terminate()
 				}
 			}
-			s.RestoreWorkStore(s.Marks)
+			s.RestoreWorkStore(s.LimitRecords)
 			s.ElectLeader()
 			s.RunFor(time.Minute)
 			require.GreaterOrEqual(t, s.requireEnd(paused).SpentNanodollars, s.spec.GetMaxCostNanodollars())
@@ -42,7 +42,7 @@ func TestGatewaysThatConfirmARestoredWorkStoreKeepTheLoweredCap(t *testing.T) {
 	s.MonthlyBudget = computeCap(size, 2)
 	s.ElectLeader()
 	s.startJob(5 * time.Second)
-	s.RestoreWorkStore(s.Marks)
+	s.RestoreWorkStore(s.LimitRecords)
 	s.ElectLeader()
 	require.LessOrEqual(t, s.requireEnd(done).MaxCostNanodollars, int64(s.MonthlyBudget))
 }

@@ -20,10 +20,10 @@ func TestBackupFromTheReleaseOfItsVMsDoesNotRaiseAStoppedJobsSpend(t *testing.T)
 		return s.Jobs[s.id].State == paused
 	})
 	s.RunFor(time.Second)
-	markedAmount := s.Marks[s.id].Amount
+	recordedAmount := s.LimitRecords[s.id].Amount
 	for index, backup := range backups {
 		s.RestoreBackup(backup)
 		s.RunFor(time.Second)
-		require.LessOrEqual(t, s.Jobs[s.id].SpentNanodollars, markedAmount, "backup %d", index)
+		require.LessOrEqual(t, s.Jobs[s.id].SpentNanodollars, recordedAmount, "backup %d", index)
 	}
 }

@@ -75,11 +75,11 @@ func (o taskOwner) sealListing(result *wire.TaskResult) {
 func (o taskOwner) RecordStateLoss(cause string, dropTask func()) {
 	o.record.StateLoss = cause
 	o.markRecordChanged()
-	remainingCost := describeRestart(o.job).ComputeMaxWorkCost()
-	relistedCost := describeRestart(o.job).ComputeRelistedWorkCost()
+	remainingCost := buildRestartCostModel(o.job).ComputeMaxWorkCost()
+	relistedCost := buildRestartCostModel(o.job).ComputeRelistedWorkCost()
 	dropTask()
-	o.record.UnlistedCost += int64(max(relistedCost-describeRestart(o.job).ComputeRelistedWorkCost(),
-		remainingCost-describeRestart(o.job).ComputeMaxWorkCost()))
+	o.record.UnlistedCost += int64(max(relistedCost-buildRestartCostModel(o.job).ComputeRelistedWorkCost(),
+		remainingCost-buildRestartCostModel(o.job).ComputeMaxWorkCost()))
 	if o.record.Phase == phaseList {
 		o.repeatPass()
 	}

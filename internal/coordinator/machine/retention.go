@@ -14,7 +14,7 @@ const collectionRetryInterval = time.Hour
 // Collection is the deletion of a finished job's work files.
 type Collection struct {
 	JobID string
-	// IsFinal selects the job's spend marks instead of its other files.
+	// IsFinal selects the job's spend limit records instead of its other files.
 	IsFinal bool
 }
 

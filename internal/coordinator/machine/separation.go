@@ -63,5 +63,5 @@ func awaitUnlisted(j *job, requiredCap units.Money) {
 
 // carryOverDeferredCost keeps the cost of the backlog, which a new pass discards, until that pass has listed it.
 func carryOverDeferredCost(j *job) {
-	j.record.UnlistedCost = int64(describeRestart(j).ComputeMaxWorkCost())
+	j.record.UnlistedCost = int64(buildRestartCostModel(j).ComputeMaxWorkCost())
 }

@@ -27,8 +27,8 @@ func countStagedBytes(j *job) units.Bytes {
 	return backlog.StagedBytes() + max(sentBytes, 0) + countUnfoundStagedBytes(j)
 }
 
-// boundMarkedStagedBytes adds to countStagedBytes what the job can send before it needs a mark above amount.
-func boundMarkedStagedBytes(j *job, amount units.Money) units.Bytes {
+// boundRecordedStagedBytes adds to countStagedBytes what the job can send before it needs a limit record above amount.
+func boundRecordedStagedBytes(j *job, amount units.Money) units.Bytes {
 	size := countStagedBytes(j)
 	if price := j.controller.planner.Prices().Cheapest; price > 0 {
 		unspent := max(amount-j.ledger.Settled(), 0)

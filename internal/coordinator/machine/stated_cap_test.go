@@ -10,7 +10,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/funding"
 )
 
-// newCheapScenario returns a job whose marks cost more than its VMs and its bytes.
+// newCheapScenario returns a job whose limit records cost more than its VMs and its bytes.
 func newCheapScenario(t *testing.T, maxCost units.Money) *scenario {
 	t.Parallel()
 	s := &scenario{simulator: newSimulator(t, 1, buildProfile(nil).Scale(0.001))}
@@ -20,9 +20,9 @@ func newCheapScenario(t *testing.T, maxCost units.Money) *scenario {
 }
 
 func TestCapThatDoesNotCoverTheRequestsOfASubmitIsRefusedWithASufficientOne(t *testing.T) {
-	for markCount := range units.Money(40) {
-		t.Run(fmt.Sprint(int(markCount)), func(t *testing.T) {
-			s := newCheapScenario(t, markCount*markPrice)
+	for limitRecordCount := range units.Money(40) {
+		t.Run(fmt.Sprint(int(limitRecordCount)), func(t *testing.T) {
+			s := newCheapScenario(t, limitRecordCount*limitRecordPrice)
 			s.spec.Destinations[0].Url = "s3://bucket/copy"
 			job := s.runJob(refused)
 			if job.IsRequiredCostPartial {

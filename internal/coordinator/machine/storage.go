@@ -27,7 +27,7 @@ func emitWrites(j *job) {
 	}
 	if j.storage.TakeChange(storage.Status) {
 		snapshot := buildSnapshot(j, isProvisional)
-		snapshot.Job = j.cap.HideUnmarkedAmount(snapshot.Job)
+		snapshot.Job = j.cap.HideUnrecordedAmount(snapshot.Job)
 		output.Snapshots = append(output.Snapshots, snapshot)
 	} else {
 		output.Commitments = append(output.Commitments, Commitment{JobID: j.id, Amount: j.ledger.Committed()})
@@ -42,9 +42,9 @@ func emitWrites(j *job) {
 	j.progress.ClosedSpend = int64(j.ledger.Closed())
 	j.progress.UnverifiedSpend = int64(j.ledger.Unverified())
 	j.progress.SpendFloor = int64(j.ledger.Floor())
-	j.progress.MarkSequence = j.checkpoint.Sequence
-	j.progress.MarkAmount = int64(j.checkpoint.Amount)
-	j.progress.HasFinalMark = j.checkpoint.HasFinalMark
+	j.progress.LimitRecordSequence = j.checkpoint.Sequence
+	j.progress.LimitRecordAmount = int64(j.checkpoint.Amount)
+	j.progress.HasFinalLimitRecord = j.checkpoint.HasFinalLimitRecord
 	output.putRecord(storage.FormatProgressKey(j.id), &wire.Record{Kind: &wire.Record_Progress{Progress: j.progress}})
 	for _, change := range j.dispatcher.Queue.Table.TakeChanges() {
 		key := storage.FormatSegmentKey(j.id, j.record.Job.Pass, change.Index)

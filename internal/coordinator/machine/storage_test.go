@@ -28,7 +28,7 @@ func TestUnknownFormatVersionIsRejected(t *testing.T) {
 
 func FuzzDecodeRecord(f *testing.F) {
 	f.Add(storage.EncodeRecord(&wire.Record{
-		Kind: &wire.Record_Mark{Mark: &wire.Mark{Sequence: 7, Job: &hopcopyv1.Job{Id: "job"}}},
+		Kind: &wire.Record_LimitRecord{LimitRecord: &wire.SpendLimitRecord{Sequence: 7, Job: &hopcopyv1.Job{Id: "job"}}},
 	}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		record, err := storage.DecodeRecord(encoded)

@@ -61,7 +61,8 @@ func getSourceFingerprint(j *job) *uint64 {
 	return nil
 }
 
-// restoreSourceFingerprint pins the fingerprint of a mark, which may be nil. A cancel rents no source gateway that would.
+// restoreSourceFingerprint pins the fingerprint of a limit record, which may be nil. A cancel rents no source gateway
+// that would.
 func restoreSourceFingerprint(j *job, fingerprint *uint64) {
 	if fingerprint != nil {
 		pinIdentity(j, computeFingerprintKey(j), *fingerprint)

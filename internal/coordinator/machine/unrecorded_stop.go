@@ -13,12 +13,12 @@ import (
 // Clients then still see its earlier state.
 func (j *job) isStopUnrecorded() bool { return j.record.StateBeforeStop != stateUnspecified }
 
-// publishRecordedStop lets clients see a stop once the newest mark has it. It also does if the cap pays for no further
-// mark, because the job then has nothing left to spend.
+// publishRecordedStop lets clients see a stop once the newest limit record has it. It also does if the cap pays for no
+// further limitRecord, because the job then has nothing left to spend.
 func publishRecordedStop(j *job) {
-	isMarked := j.checkpoint.IsDurable() && j.checkpoint.Durable.State == j.record.Job.State
+	isRecorded := j.checkpoint.IsDurable() && j.checkpoint.Durable.State == j.record.Job.State
 	if j.isStopUnrecorded() &&
-		(isMarked || errors.Is(j.checkpoint.GetCurrentFailure(j.record.Outcome), funding.ErrMarkUnaffordable)) {
+		(isRecorded || errors.Is(j.checkpoint.GetCurrentFailure(j.record.Outcome), funding.ErrLimitRecordUnaffordable)) {
 		j.record.StateBeforeStop = stateUnspecified
 		j.isStopOverdue = false
 		wakeRangeWaiters(j)

@@ -14,7 +14,8 @@ import (
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// waitForOverdueStop runs until the job has stopped without a mark, and requires that its status does not change.
+// waitForOverdueStop runs until the job has stopped without a limit record, and requires that its status does not
+// change.
 func (s *scenario) waitForOverdueStop() *hopcopyv1.Job {
 	s.RunUntil(func() bool {
 		require.True(s.t, s.Jobs[s.id].State.IsActive(), "the state is %v", s.Jobs[s.id].State)

@@ -13,29 +13,29 @@ import (
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// restoreJobPausedDuringBoot loads the records and the spend mark that the simulator of release 36b45491 stored for a
-// job that it paused after 2 s of its source VM's 8 s boot. Both destination gateways had a SampleSalt, which makes a
-// real gateway claim its destination.
+// restoreJobPausedDuringBoot loads the records and the spend limit record that the simulator of release 36b45491 stored
+// for a job that it paused after 2 s of its source VM's 8 s boot. Both destination gateways had a SampleSalt, which
+// makes a real gateway claim its destination.
 func restoreJobPausedDuringBoot(t *testing.T) *scenario {
 	t.Parallel()
 	content, err := os.ReadFile("testdata/paused-during-boot-36b45491.json")
 	require.NoError(t, err)
 	var stored struct {
-		Records map[string][]byte `json:"records"`
-		Mark    []byte            `json:"mark"`
-		Time    time.Time         `json:"time"`
+		Records     map[string][]byte `json:"records"`
+		LimitRecord []byte            `json:"mark"`
+		Time        time.Time         `json:"time"`
 	}
 	require.NoError(t, json.Unmarshal(content, &stored))
-	mark := &wire.Mark{}
-	require.NoError(t, proto.Unmarshal(stored.Mark, mark))
+	limitRecord := &wire.SpendLimitRecord{}
+	require.NoError(t, proto.Unmarshal(stored.LimitRecord, limitRecord))
 
 	s := &scenario{simulator: newSimulator(t, 2, buildProfile(nil))}
 	s.data, s.spec = s.addDataset(100*units.MB, 20, units.Dollar)
 	s.data.SegmentsPerStep = 0.02
-	s.id = mark.Job.Id
+	s.id = limitRecord.Job.Id
 	s.Now = stored.Time
 	s.Records = stored.Records
-	s.Marks[s.id] = mark
+	s.LimitRecords[s.id] = limitRecord
 	s.ElectLeader()
 	s.RunFor(10 * time.Second)
 	require.Equal(t, paused, s.Jobs[s.id].State)

@@ -28,7 +28,7 @@ func buildSnapshot(j *job, isProvisional bool) Snapshot {
 		view.Reason += sanitizeText("; its cleanup is " + j.outages.Reason().Text)
 	}
 	hideUnrecordedStop(j, view)
-	if j.hasUnmarkedCommand() { // A loss of the replicated state would undo a lower cap.
+	if j.hasUnrecordedCommand() { // A loss of the replicated state would undo a lower cap.
 		view.MaxCostNanodollars = max(view.MaxCostNanodollars, int64(j.checkpoint.Durable.MaxCost))
 	}
 	nodes := status.ListNodes(
@@ -36,8 +36,8 @@ func buildSnapshot(j *job, isProvisional bool) Snapshot {
 		slices.DeleteFunc(slices.Clone(j.fleet.Gateways()), (*fleet.Gateway).IsKeptForAnotherJob),
 	)
 	commands := CommandStatus{
-		Count: j.record.CommandCount, MarkedCount: j.checkpoint.Durable.CommandCount,
-		MarkFailure: j.checkpoint.GetCurrentFailure(j.record.Outcome),
+		Count: j.record.CommandCount, RecordedCount: j.checkpoint.Durable.CommandCount,
+		LimitRecordFailure: j.checkpoint.GetCurrentFailure(j.record.Outcome),
 	}
 	return Snapshot{Job: view, Nodes: nodes, Activity: measured, IsProvisional: isProvisional, Commands: commands}
 }
@@ -65,13 +65,13 @@ func buildView(j *job) *hopcopyv1.Job {
 	}
 	view := described.BuildView()
 	view.Wait = describeWait(j)
-	if isRaised := j.cap.CarryForfeit(view, j.terms.ComputeLongestLease()); isRaised {
+	if isRaised := j.cap.CarryForfeit(view, j.pricing.ComputeLongestLease()); isRaised {
 		j.storage.AddChanges(storage.JobRecord)
 	}
 	return view
 }
 
-// sampleActivity takes a reading when one is due, and a last one when the job becomes idle.
+// sampleActivity takes a sample when one is due, and a last one when the job becomes idle.
 func sampleActivity(j *job, view *hopcopyv1.Job) {
 	if !j.isIdle() && !j.meter.IsDue(view.ElapsedSeconds) {
 		return
@@ -80,7 +80,7 @@ func sampleActivity(j *job, view *hopcopyv1.Job) {
 	if plan := j.controller.getPlan(); plan != nil && j.controller.forecast.Plan() == nil && !j.isIdle() {
 		plannedRate = units.Gbps(plan.Message.ThroughputGbps)
 	}
-	if history, isExtended := activity.ExtendHistory(j.record.History, j.meter.AddReading(view, plannedRate),
+	if history, isExtended := activity.ExtendHistory(j.record.History, j.meter.AddSample(view, plannedRate),
 		j.isIdle()); isExtended {
 		j.record.History = history
 		j.storage.AddChanges(storage.JobRecord)

@@ -114,21 +114,22 @@ func computeWakeTime(j *job) time.Time {
 	return wakeTime
 }
 
-// orderVMs retires the gateways that the goal of j does not need, and returns the VMs that j lacks and may rent.
-func orderVMs(j *job) fleet.Orders {
+// requestLaunches retires the gateways that the target fleet of j does not need, and returns the VMs that j lacks and
+// may rent.
+func requestLaunches(j *job) fleet.LaunchRequests {
 	updateDemand(j)
 	granted := getAllocation(j)
 	if len(j.fleet.Gateways()) == 0 {
 		if granted.Status != allocation.StatusGranted {
-			return fleet.Orders{WaitRegion: granted.ShortRegion, WaitReason: describeVMWait(j, granted.ShortRegion)}
+			return fleet.LaunchRequests{WaitRegion: granted.ShortRegion, WaitReason: describeVMWait(j, granted.ShortRegion)}
 		}
 		j.dequeueTime = j.cluster.clock.Now()
 	}
-	orders := limitToAccountQuotas(j, j.controller.scaler.Reconcile(j.controller.goal))
-	if withdrawUnusableOffers(j, orders) {
-		return fleet.Orders{}
+	launchRequests := limitToAccountQuotas(j, j.controller.scaler.Reconcile(j.controller.targetFleet))
+	if withdrawUnusableOffers(j, launchRequests) {
+		return fleet.LaunchRequests{}
 	}
-	return orders
+	return launchRequests
 }
 
 func describeVMWait(j *job, region string) string {
@@ -140,9 +141,9 @@ func describeVMWait(j *job, region string) string {
 	return fleet.DescribeWait(region, cause)
 }
 
-// limitToAccountQuotas returns orders without the VMs that would exceed an account-wide quota. The first VMs of the
-// endpoints are rented together or not at all.
-func limitToAccountQuotas(j *job, orders fleet.Orders) fleet.Orders {
+// limitToAccountQuotas returns launchRequests without the VMs that would exceed an account-wide quota. The first VMs of
+// the endpoints are rented together or not at all.
+func limitToAccountQuotas(j *job, launchRequests fleet.LaunchRequests) fleet.LaunchRequests {
 	startCounts := map[string]int{}
 	isDenied := func(region string) bool {
 		count, hasQuota := getAllocation(j).CountAccountStarts(region)
@@ -150,20 +151,20 @@ func limitToAccountQuotas(j *job, orders fleet.Orders) fleet.Orders {
 		startCounts[provider]++
 		return hasQuota && startCounts[provider] > count
 	}
-	for _, region := range orders.First {
+	for _, region := range launchRequests.First {
 		if j.getSpec().IsEndpointRegion(region) && isDenied(region) {
-			return fleet.Orders{WaitRegion: region, WaitReason: describeVMWait(j, region)}
+			return fleet.LaunchRequests{WaitRegion: region, WaitReason: describeVMWait(j, region)}
 		}
 	}
-	orders.First = slices.DeleteFunc(orders.First, func(region string) bool {
+	launchRequests.First = slices.DeleteFunc(launchRequests.First, func(region string) bool {
 		isRelayDenied := !j.getSpec().IsEndpointRegion(region) && isDenied(region)
 		if isRelayDenied && j.controller.planner.Target().GetRequiredVMs()[region] > 0 {
-			orders.WaitRegion, orders.WaitReason = region, describeVMWait(j, region)
+			launchRequests.WaitRegion, launchRequests.WaitReason = region, describeVMWait(j, region)
 		}
 		return isRelayDenied
 	})
-	orders.Further = slices.DeleteFunc(orders.Further, isDenied)
-	return orders
+	launchRequests.Further = slices.DeleteFunc(launchRequests.Further, isDenied)
+	return launchRequests
 }
 
 // releaseVMsIfPreempted makes j release all VMs and queue, if its allocation says so.
@@ -226,7 +227,7 @@ func computeExclusiveVMLimits(j *job) map[string]int {
 	for _, vms := range []map[string]int{j.controller.planner.Target().GetRequiredVMs(), admittedVMs} {
 		for region, count := range vms {
 			if isRegionAllowed(j, region) {
-				limits[region] = max(limits[region], min(count, j.terms.GetRegion(region).MaxVMs))
+				limits[region] = max(limits[region], min(count, j.pricing.GetRegion(region).MaxVMs))
 			}
 		}
 	}

@@ -30,7 +30,7 @@ func describeDemand(j *job) *allocation.Demand {
 		Traits: allocation.Traits{
 			ID: j.id, Priority: getPriority(j), HasFloor: spec.HasFloor(),
 			KeepsTargets: spec.HasFloor() && j.record.IsAdmitted && !j.isCleaningUp(),
-			CanPreempt:   j.needsGateways() && j.controller.hasGoal && !spec.DryRun,
+			CanPreempt:   j.needsGateways() && j.controller.hasTargetFleet && !spec.DryRun,
 		},
 		Targets: listTargets(j),
 		Held:    j.fleet.CountRentedByRegion(),
@@ -64,8 +64,8 @@ func getPriority(j *job) allocation.Priority {
 	}
 }
 
-// listTargets returns the VMs that j needs by region. Until its controller has a goal, these are its endpoints and
-// what it holds.
+// listTargets returns the VMs that j needs by region. Until its controller has a target fleet, these are its endpoints
+// and what it holds.
 func listTargets(j *job) map[string]int {
 	c, spec := j.controller, j.getSpec()
 	targets := map[string]int{}
@@ -84,17 +84,17 @@ func listTargets(j *job) map[string]int {
 	switch {
 	case j.cluster.isSuspended || j.findRangeOwner() != nil:
 		return nil
-	case j.record.Phase == phaseDrain && j.record.Outcome.IsTerminal(), j.record.Phase == phaseFinish && !c.hasGoal:
+	case j.record.Phase == phaseDrain && j.record.Outcome.IsTerminal(), j.record.Phase == phaseFinish && !c.hasTargetFleet:
 		addRegions(spec.ListDestinationRegions())
 	case !j.needsGateways():
 		return nil
-	case !c.hasGoal:
+	case !c.hasTargetFleet:
 		addRegions(spec.ListEndpointRegions())
 		raiseTargets(j.fleet.CountRentedByRegion())
-	case len(c.goal.Targets) == 0:
+	case len(c.targetFleet.Targets) == 0:
 		return nil
 	default:
-		raiseTargets(c.goal.Targets)
+		raiseTargets(c.targetFleet.Targets)
 		addRegions(c.awaitedRelays)
 	}
 	// The source VM of a job that is finishing is no surplus for others, because a queued job is about to take it over.
@@ -133,7 +133,9 @@ func listFloorVMs(j *job) map[string]int {
 			counts[region] = max(counts[region], count)
 		}
 	}
-	if j.controller.idleTime.After(j.dispatcher.LastProgress) { // releaseIdleVMs has lowered the goal, but not the plan.
+	if j.controller.idleTime.After(
+		j.dispatcher.LastProgress,
+	) { // releaseIdleVMs has lowered the target fleet, but not the plan.
 		for region, count := range counts {
 			counts[region] = min(count, 1)
 		}
@@ -153,7 +155,9 @@ func selectEndpoints(j *job, targets map[string]int) []string {
 }
 
 // listNeededEndpoints returns the source and destination regions in which the job's phase needs a gateway.
-func listNeededEndpoints(j *job) []string { return selectEndpoints(j, j.controller.goal.Targets) }
+func listNeededEndpoints(j *job) []string {
+	return selectEndpoints(j, j.controller.targetFleet.Targets)
+}
 
 // isIdleWithGateways reports whether j has paid for gateways without progress for longer than other jobs take to give
 // up their surplus VMs.
@@ -163,9 +167,9 @@ func isIdleWithGateways(j *job) bool {
 }
 
 func estimateRestartCost(j *job) units.Money {
-	cost := describeRestart(j).EstimateListingCost()
+	cost := buildRestartCostModel(j).EstimateListingCost()
 	for _, g := range j.fleet.Gateways() {
-		cost += j.terms.ComputeOpeningCost(g.Region)
+		cost += j.pricing.ComputeOpeningCost(g.Region)
 	}
 	return cost
 }
@@ -193,7 +197,9 @@ func canRestart(j *job) bool {
 func estimateReadmissionCost(j *job) units.Money {
 	planner := j.controller.planner
 	unsent := j.pass.DescribeContent().EstimateWork(listLeastDemands(j))
-	drainCost := j.budget.PlannedCost - funding.ComputeWorkCost(j.terms, j.getSpec(), unsent, planner.Prices().Planned)
+	drainCost := j.budget.PlannedCost - funding.ComputeWorkCost(j.pricing, j.getSpec(), unsent, planner.Prices().Planned)
 	drainCost = max(drainCost-planner.CatchUpCost(), 0)
-	return drainCost + j.budget.CheapestCost + describeRestart(j).ComputeVMReserves(planner.Target().GetRequiredVMs())
+	return drainCost + j.budget.CheapestCost + buildRestartCostModel(
+		j,
+	).ComputeVMReserves(planner.Target().GetRequiredVMs())
 }

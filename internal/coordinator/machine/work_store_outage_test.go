@@ -12,15 +12,15 @@ import (
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-func TestStopDuringAnOutageOfABilledWorkStoreIsMarkedAfterIt(t *testing.T) {
+func TestStopDuringAnOutageOfABilledWorkStoreIsRecordedAfterIt(t *testing.T) {
 	s := newBucketScenario(t, computeCap(10*units.GB, 2))
 	s.spec.RetryForSeconds = new(60.0)
 	s.startJob(time.Second)
 	s.IsWorkStoreReadOnly = true
 	s.RunUntil(func() bool { return s.CountEvents("paused") > 0 })
-	markCount := s.MarkCount
+	limitRecordCount := s.LimitRecordCount
 	s.RunFor(10 * time.Minute)
-	require.Less(t, s.MarkCount-markCount, int64(30), "the retries are billed, so they back off")
+	require.Less(t, s.LimitRecordCount-limitRecordCount, int64(30), "the retries are billed, so they back off")
 	s.IsWorkStoreReadOnly = false
 	s.RunFor(6 * time.Minute)
 	s.RestoreBackup(map[string][]byte{})
@@ -42,7 +42,7 @@ func TestReportedEndSurvivesAnImmediateStateLoss(t *testing.T) {
 	}
 }
 
-func TestSpendDoesNotDecreaseIfAnUnmarkedForfeitIsRolledBack(t *testing.T) {
+func TestSpendDoesNotDecreaseIfAnUnrecordedForfeitIsRolledBack(t *testing.T) {
 	for name, injectFault := range map[string]func(*scenario){
 		"pause":         func(s *scenario) { require.NoError(s.t, s.Machine.PauseJob(s.id)) },
 		"leader change": func(s *scenario) { s.KillLeader(time.Second) },
@@ -76,12 +76,12 @@ func TestSpendDoesNotDecreaseIfAnUnmarkedForfeitIsRolledBack(t *testing.T) {
 	}
 }
 
-func TestPauseWithAnUnmarkedForfeitEndsWithTheLeaseOrTheMark(t *testing.T) {
+func TestPauseWithAnUnrecordedForfeitEndsWithTheLeaseOrTheLimitRecord(t *testing.T) {
 	for name, test := range map[string]struct{ outage, expectedDuration time.Duration }{
 		// The gateways are lost after 6 s, and may then write for wire.MaxAutonomy and a margin of 10 s.
-		"autonomy": {time.Minute, wire.MaxAutonomy + 16*time.Second},
-		"mark":     {2 * time.Minute, 2 * time.Minute},
-		"lease":    {time.Hour, 3 * time.Minute},
+		"autonomy":     {time.Minute, wire.MaxAutonomy + 16*time.Second},
+		"limit record": {2 * time.Minute, 2 * time.Minute},
+		"lease":        {time.Hour, 3 * time.Minute},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, 100*units.GB, 4)
@@ -113,7 +113,7 @@ func TestHungWorkStoreIsNamedAndPausesTheJob(t *testing.T) {
 	s.RunFor(30 * time.Second)
 	require.Contains(t, s.Jobs[s.id].Reason, "the work store is not writable")
 	require.Contains(t, s.requireEnd(paused).Reason, "the work store is not writable")
-	require.Equal(t, paused, s.Marks[s.id].Job.State)
+	require.Equal(t, paused, s.LimitRecords[s.id].Job.State)
 	require.NoError(t, s.Machine.ResumeJob(s.id, nil))
 	s.requireEnd(done)
 }
@@ -123,10 +123,10 @@ func TestJobResumedWithAHigherCapOutlastsAStallOfItsWorkStore(t *testing.T) {
 	s.startJob(time.Second)
 	require.NoError(t, s.Machine.PauseJob(s.id))
 	s.requireEnd(paused)
-	s.KillLeader(time.Second) // The next leader has no prepaid marks.
+	s.KillLeader(time.Second) // The next leader has no prepaid limit records.
 	s.RunFor(time.Minute)
 	s.IsWorkStoreReadOnly = true // The retries use up the cap.
-	require.NoError(t, s.Machine.ResumeJob(s.id, new(s.Jobs[s.id].CommittedNanodollars+4*markPrice)))
+	require.NoError(t, s.Machine.ResumeJob(s.id, new(s.Jobs[s.id].CommittedNanodollars+4*limitRecordPrice)))
 	s.RunFor(time.Minute)
 	s.requireEnd(paused)
 

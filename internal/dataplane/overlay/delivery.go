@@ -65,9 +65,9 @@ type delivery struct {
 	refusal []byte
 	// wasCorrupt is true if a destination has found the chunk altered since its last transmission.
 	wasCorrupt bool
-	// carriers lists the relays of the last corrupt transmission, and lastHoldings is the status after it.
-	carriers     []gatewayKey
-	lastHoldings map[gatewayKey]holding
+	// carriers lists the relays of the last corrupt transmission, and lastChunkStates is the status after it.
+	carriers        []gatewayKey
+	lastChunkStates map[gatewayKey]chunkState
 }
 
 // An assignment records which route carries a chunk to the destinations in mask, until they have it or it is resent.

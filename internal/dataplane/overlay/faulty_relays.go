@@ -37,8 +37,8 @@ func (f relayFaults) listFaultyIDs(v *view) (gatewayIDs []string) {
 
 // listCarriers returns the relays on l.path that have received the chunk since previous was collected.
 // If all relays of a region on that path deny it, one of them lies, so it returns all of them.
-func (l loss) listCarriers(v *view, previous map[gatewayKey]holding) (carriers []gatewayKey) {
-	hasReceived := func(key gatewayKey) bool { return l.holdings[key].generation > previous[key].generation }
+func (l loss) listCarriers(v *view, previous map[gatewayKey]chunkState) (carriers []gatewayKey) {
+	hasReceived := func(key gatewayKey) bool { return l.chunkStates[key].generation > previous[key].generation }
 	relaysByRegion := map[string][]gatewayKey{}
 	for _, key := range l.candidates {
 		if region := v.peers[key].GetRegion(); v.isRelayRegion(region) && l.path.hasRegion(region) {

@@ -52,7 +52,7 @@ type loss struct {
 	chunkID uint64
 	// No gateway has the chunk pending for lostMask. For delayedMask it waits at a slow link.
 	lostMask, delayedMask uint32
-	holdings              map[gatewayKey]holding
+	chunkStates           map[gatewayKey]chunkState
 	// regions lists every region that the chunk has been routed through.
 	regions []string
 	// candidates lists the other gateways that the chunk can have reached.
@@ -122,13 +122,13 @@ type statusQuery struct {
 	queryTime     time.Time
 	queryCount    int
 	unanswered    []gatewayKey
-	holdings      map[gatewayKey]holding
+	chunkStates   map[gatewayKey]chunkState
 	// foundMask holds the destinations for which some gateway has the chunk pending or acknowledged.
 	foundMask   uint32
 	delayedMask uint32
-	// previousHoldings and previousLostMask are the result of the preceding round, if any.
-	previousHoldings map[gatewayKey]holding
-	previousLostMask uint32
+	// previousChunkStates and previousLostMask are the result of the preceding round, if any.
+	previousChunkStates map[gatewayKey]chunkState
+	previousLostMask    uint32
 }
 
 // suspectLoss advances the next query, subject to the backoff between resends.
@@ -189,7 +189,7 @@ func (d *lossDetector) startQuery(chunk *trackedChunk, now time.Time) {
 		firstSequence: d.sequence,
 		startTime:     now,
 		unanswered:    append(d.listCandidates(chunk), d.members.ownKey),
-		holdings:      map[gatewayKey]holding{},
+		chunkStates:   map[gatewayKey]chunkState{},
 	}
 }
 
@@ -309,20 +309,20 @@ func (d *lossDetector) sendQuery(target queryTarget, groups idGroups[uint32]) {
 
 func (d *lossDetector) handleStatusReport(from gatewayKey, report *wire.StatusReport) {
 	now := time.Now()
-	for _, group := range report.GetHoldings() {
-		state := decodeHolding(group)
+	for _, group := range report.GetChunkStates() {
+		state := decodeChunkState(group)
 		for chunkID := range iterateIDs(group.GetChunkIds()) {
 			chunk := d.chunks[chunkID]
 			if chunk != nil && chunk.query != nil && report.GetSequence() >= chunk.query.firstSequence &&
 				slices.Contains(chunk.query.unanswered, from) {
-				d.recordHolding(chunk, from, state, now)
+				d.recordChunkState(chunk, from, state, now)
 			}
 		}
 	}
 }
 
-func (d *lossDetector) recordHolding(chunk *trackedChunk, holder gatewayKey, state holding, now time.Time) {
-	chunk.query.holdings[holder] = state
+func (d *lossDetector) recordChunkState(chunk *trackedChunk, holder gatewayKey, state chunkState, now time.Time) {
+	chunk.query.chunkStates[holder] = state
 	chunk.query.unanswered = removeElement(chunk.query.unanswered, holder)
 	if region := d.members.getRegion(holder); chunk.binding.isFormerTarget(region, holder) {
 		state.pendingMask &^= d.members.view.computeRegionMask(region)
@@ -345,17 +345,22 @@ func (d *lossDetector) finishQuery(chunk *trackedChunk, now time.Time) {
 	if unfoundMask == 0 {
 		return
 	}
-	lostMask := d.filterAnsweredDestinations(unfoundMask, round.holdings)
+	lostMask := d.filterAnsweredDestinations(unfoundMask, round.chunkStates)
 	if lostMask == 0 {
 		return
 	}
-	isStable := maps.EqualFunc(round.holdings, round.previousHoldings, func(a, b holding) bool {
+	isStable := maps.EqualFunc(round.chunkStates, round.previousChunkStates, func(a, b chunkState) bool {
 		return a.generation == b.generation
 	})
 	if isStable && lostMask&^round.previousLostMask == 0 {
 		found := loss{
-			chunkID: chunk.id, lostMask: lostMask &^ round.delayedMask, delayedMask: lostMask & round.delayedMask,
-			holdings: round.holdings, regions: chunk.regions, candidates: d.listCandidates(chunk), sendTime: chunk.sendTime,
+			chunkID:     chunk.id,
+			lostMask:    lostMask &^ round.delayedMask,
+			delayedMask: lostMask & round.delayedMask,
+			chunkStates: round.chunkStates,
+			regions:     chunk.regions,
+			candidates:  d.listCandidates(chunk),
+			sendTime:    chunk.sendTime,
 		}
 		if last := findLastTree(chunk.transmissions, found.lostMask); last != nil {
 			found.path = last.prune(found.lostMask)
@@ -364,15 +369,15 @@ func (d *lossDetector) finishQuery(chunk *trackedChunk, now time.Time) {
 		return
 	}
 	d.startQuery(chunk, now)
-	chunk.query.previousHoldings = round.holdings
+	chunk.query.previousChunkStates = round.chunkStates
 	chunk.query.previousLostMask = lostMask
 }
 
 // filterAnsweredDestinations returns the destinations in mask of which a gateway answered.
 // A resend to any other could not be acknowledged either.
-func (d *lossDetector) filterAnsweredDestinations(mask uint32, holdings map[gatewayKey]holding) uint32 {
+func (d *lossDetector) filterAnsweredDestinations(mask uint32, chunkStates map[gatewayKey]chunkState) uint32 {
 	answeredRegions := map[string]bool{d.members.ownRegion: true}
-	for key := range holdings {
+	for key := range chunkStates {
 		answeredRegions[d.members.view.peers[key].GetRegion()] = true
 	}
 	for destinationIndex := range bitmask.IterateIndexes(mask) {

@@ -110,11 +110,11 @@ func (s *sender) recoverChunk(l loss, now time.Time) {
 	resends := s.resender.planRecovery(l, d.rejectionCount > 0, now)
 	var resentMask uint32
 	for _, planned := range resends {
-		if s.startResend(d, planned, l.holdings[planned.holder], now) {
+		if s.startResend(d, planned, l.chunkStates[planned.holder], now) {
 			resentMask |= planned.tree.computeMask()
 		}
 	}
-	for key, state := range l.holdings {
+	for key, state := range l.chunkStates {
 		// A ResendOrder implies the cancellation, which by itself could evict the chunk.
 		hasOrder := key != s.members.ownKey &&
 			slices.ContainsFunc(resends, func(r resend) bool { return r.holder == key })
@@ -128,8 +128,8 @@ func (s *sender) recoverChunk(l loss, now time.Time) {
 // attributeCorruption counts a corrupt transmission against its relays. If one of them is faulty, the delivery
 // does not fail because of it.
 func (s *sender) attributeCorruption(d *delivery, l loss) {
-	d.carriers = l.listCarriers(s.members.view, d.lastHoldings)
-	d.lastHoldings = l.holdings
+	d.carriers = l.listCarriers(s.members.view, d.lastChunkStates)
+	d.lastChunkStates = l.chunkStates
 	// A gateway that has left does not say whether it carried the chunk.
 	hasAllCarriers := l.sendTime.After(s.members.lastDepartureTime)
 	if hasAllCarriers && s.relayFaults.recordFault(d.carriers) {
@@ -143,7 +143,7 @@ func (s *sender) isFaultyPeer(key gatewayKey) bool {
 }
 
 // startResend reports false if the resend must wait for a reload that serves other destinations.
-func (s *sender) startResend(d *delivery, planned resend, holderState holding, now time.Time) bool {
+func (s *sender) startResend(d *delivery, planned resend, holderState chunkState, now time.Time) bool {
 	t := planned.tree
 	mask := planned.tree.computeMask()
 	isOwn := planned.holder == s.members.ownKey

@@ -119,7 +119,7 @@ func TestSlowChunkIsNotResent(t *testing.T) {
 	var maxReportCount atomic.Int64
 	reportCounts := map[uint64]int64{}
 	w.interceptMessages("east", func(message *wire.OverlayMessage) int {
-		for _, group := range message.GetStatusReport().GetHoldings() {
+		for _, group := range message.GetStatusReport().GetChunkStates() {
 			for chunkID := range iterateIDs(group.GetChunkIds()) {
 				reportCounts[chunkID]++
 				maxReportCount.Store(max(maxReportCount.Load(), reportCounts[chunkID]))

@@ -105,7 +105,7 @@ func sumMasks(trees []*tree) (mask uint32) {
 func (r *resender) planRecovery(l loss, avoidsPath bool, now time.Time) (resends []resend) {
 	v := r.members.view
 	holders := map[string]gatewayKey{}
-	for key, state := range l.holdings {
+	for key, state := range l.chunkStates {
 		if state.isRetained && !avoidsPath {
 			holders[r.members.getRegion(key)] = key
 		}

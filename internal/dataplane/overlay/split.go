@@ -222,12 +222,12 @@ func (s *sender) recoverPiece(piece *delivery, l loss, now time.Time) loss {
 		s.recordPieceFailure(piece, l.lostMask, now)
 	}
 	v := s.members.view
-	l.holdings = maps.Clone(l.holdings)
-	for key, state := range l.holdings {
+	l.chunkStates = maps.Clone(l.chunkStates)
+	for key, state := range l.chunkStates {
 		region := s.members.getRegion(key)
 		if v.computeRegionMask(region)&(l.lostMask|l.delayedMask) != 0 && piece.split.binding.targets[region] != key {
 			state.isRetained = false
-			l.holdings[key] = state
+			l.chunkStates[key] = state
 		}
 	}
 	return l

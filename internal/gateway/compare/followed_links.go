@@ -81,7 +81,7 @@ func (c *linkChecker) checkKey(ctx context.Context, key string) error {
 			return outcome.WithClass(outcome.Fatal, fmt.Errorf("source key %q is reached through a mount or a symbolic "+
 				"link into %q, which is a destination of this job; exclude it, or choose another destination", key, resolved))
 		}
-		if c.hasOwnSpendMarks(resolved) {
+		if c.hasOwnLimitRecords(resolved) {
 			return outcome.WithClass(outcome.Fatal,
 				fmt.Errorf("source key %q is among the files of the work store; exclude it with --exclude", key))
 		}
@@ -89,12 +89,12 @@ func (c *linkChecker) checkKey(ctx context.Context, key string) error {
 	return ctx.Err()
 }
 
-// hasOwnSpendMarks recognizes the metadata directory of the work store, which holds the keys of other jobs' objects.
-func (c *linkChecker) hasOwnSpendMarks(directory string) bool {
+// hasOwnLimitRecords recognizes the metadata directory of the work store, which holds the keys of other jobs' objects.
+func (c *linkChecker) hasOwnLimitRecords(directory string) bool {
 	if filepath.Base(directory) != store.MetadataDirectory {
 		return false
 	}
-	_, err := os.Lstat(filepath.Join(directory, identity.MarkDirectory, c.JobID))
+	_, err := os.Lstat(filepath.Join(directory, identity.LimitRecordDirectory, c.JobID))
 	return err == nil
 }
 

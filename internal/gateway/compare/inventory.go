@@ -114,7 +114,7 @@ func (r *inventoryReader) takeMissing(lastKey string) (taken []keyRecord, err er
 func (r *inventoryReader) matchObject(object *store.Object, source fingerprint,
 ) (facts decision.Facts, isUnrecorded bool, _ error) {
 	r.previousKey = object.Key
-	for _, prefix := range r.page.CededPrefixes {
+	for _, prefix := range r.page.DelegatedPrefixes {
 		if strings.HasPrefix(object.Key, string(prefix)) {
 			return facts, false, fmt.Errorf("%w: it writes to %q, where the source has %q", receipt.ErrOwned, prefix, object.Key)
 		}

@@ -43,7 +43,7 @@ type pageBuilder struct {
 	keyCount    uint32
 	previousKey string
 	missing     recordList
-	// missingBytes is the text in missing, and listBytes the size of the page's MissingObjects and CededPrefixes.
+	// missingBytes is the text in missing, and listBytes the size of the page's MissingObjects and DelegatedPrefixes.
 	missingBytes, listBytes int
 }
 
@@ -109,10 +109,10 @@ func (b *pageBuilder) checkOwnersAbove(ctx context.Context, startAfter string) e
 		}
 	}
 	for _, prefix := range slices.Sorted(maps.Keys(isAbove)) {
-		cededCount := len(b.page.CededPrefixes)
+		delegatedCount := len(b.page.DelegatedPrefixes)
 		if err := b.checkJobRecords(ctx, prefix); err != nil {
 			return err
-		} else if isAbove[prefix] && len(b.page.CededPrefixes) > cededCount {
+		} else if isAbove[prefix] && len(b.page.DelegatedPrefixes) > delegatedCount {
 			return fmt.Errorf("%w: it writes to %q, which contains a directory of this job", receipt.ErrOwned, prefix)
 		}
 	}
@@ -148,10 +148,10 @@ func (b *pageBuilder) checkNestedOwner(ctx context.Context, object *store.Object
 	if owner == nil || b.policy.CheckNestedOwner == nil {
 		return err
 	}
-	if isCeded, err := b.policy.CheckNestedOwner(ctx, owner, object.Key); !isCeded || err != nil {
+	if isDelegated, err := b.policy.CheckNestedOwner(ctx, owner, object.Key); !isDelegated || err != nil {
 		return err
 	}
-	b.page.CededPrefixes = append(b.page.CededPrefixes, []byte(strings.TrimSuffix(object.Key, receipt.OwnerPath)))
+	b.page.DelegatedPrefixes = append(b.page.DelegatedPrefixes, []byte(strings.TrimSuffix(object.Key, receipt.OwnerPath)))
 	b.listBytes += len(object.Key)
 	return nil
 }
@@ -259,9 +259,9 @@ func (b *pageBuilder) finishPage(ctx context.Context) error {
 	page := b.page
 	b.request = buildNextRequest(b.request, page)
 	b.page = &wire.ListInventoryResponse{NewestRunStart: page.NewestRunStart}
-	for _, prefix := range page.CededPrefixes {
+	for _, prefix := range page.DelegatedPrefixes {
 		if bytes.HasPrefix(page.LastKey, prefix) {
-			b.page.CededPrefixes = append(b.page.CededPrefixes, prefix)
+			b.page.DelegatedPrefixes = append(b.page.DelegatedPrefixes, prefix)
 		}
 	}
 	b.keyCount = 0

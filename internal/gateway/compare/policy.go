@@ -41,7 +41,7 @@ type Policy struct {
 	StartAfter string
 	// CheckNestedOwner, if set, returns an error unless the job may share the destination with the owner of a
 	// subdirectory. It reports whether that owner keeps the subdirectory.
-	CheckNestedOwner func(ctx context.Context, owner *receipt.Owner, recordKey string) (isCeded bool, err error)
+	CheckNestedOwner func(ctx context.Context, owner *receipt.Owner, recordKey string) (isDelegated bool, err error)
 	// CheckNestedFilter, if set, returns an error if the job lacks a filter that the last job in subdirectory had.
 	CheckNestedFilter func(ctx context.Context, subdirectory string) error
 	// ObserveReceipt, if set, receives each receipt that the inventory reads.
@@ -137,7 +137,7 @@ func (p *Policy) SelectMissingState(stored *receipt.Receipt) receipt.State {
 	case p.CoversKey(stored.Key) && p.IsDeliveredOnce(stored) && mayBeConsumed(stored):
 		return receipt.StateConsumed
 	case p.CoversKey(stored.Key):
-		return receipt.StateForgotten
+		return receipt.StateAbsent
 	case mayBeOwn && !p.DeliversOnce && p.IsExcluded != nil && p.IsExcluded(stored.Key):
 		return receipt.StateExcluded
 	}

@@ -79,7 +79,7 @@ func isDestinationRoot(ctx context.Context, root store.Metadata) (bool, error) {
 	if !hasFiles {
 		return false, nil
 	}
-	isWorkStore, err := hasMetadataFiles(ctx, root, identity.MarkDirectory)
+	isWorkStore, err := hasMetadataFiles(ctx, root, identity.LimitRecordDirectory)
 	return !isWorkStore, err
 }
 
@@ -137,7 +137,7 @@ func (d *copyDetector) isPathInCopy(path string) bool {
 	isInCopy, isKnown := d.paths[path]
 	if !isKnown {
 		if info, err := os.Stat(filepath.Join(path, store.MetadataDirectory)); err == nil && info.IsDir() {
-			_, err := os.Lstat(filepath.Join(path, store.MetadataDirectory, identity.MarkDirectory))
+			_, err := os.Lstat(filepath.Join(path, store.MetadataDirectory, identity.LimitRecordDirectory))
 			isInCopy = err != nil
 		}
 		isInCopy = isInCopy || path != filepath.Dir(path) && d.isPathInCopy(filepath.Dir(path))

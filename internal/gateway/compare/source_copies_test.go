@@ -13,7 +13,7 @@ import (
 func TestKeysOfABucketAreFromACopyOnlyBelowAMetadataDirectory(t *testing.T) {
 	for name, test := range map[string]struct{ rootFile, copyPrefix string }{
 		"no metadata at the root":   {copyPrefix: "copy/"},
-		"work store at the root":    {rootFile: identity.MarkDirectory + "/mark", copyPrefix: "copy/"},
+		"work store at the root":    {rootFile: identity.LimitRecordDirectory + "/mark", copyPrefix: "copy/"},
 		"restored copy at the root": {rootFile: store.RestoredCopyPrefix + "job", copyPrefix: "copy/"},
 		"destination as the root":   {rootFile: "complete.json"},
 	} {

@@ -24,8 +24,8 @@ import (
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 )
 
-// A claimant acquires a destination and all directories below it for one job. See journal/fencing-token.md.
-type claimant struct {
+// A destinationLocker acquires a destination and all directories below it for one job. See journal/fencing-token.md.
+type destinationLocker struct {
 	config Config
 	origin receipt.Origin
 	// confirmedClaim is the record for which confirmRangeClaim has last succeeded. Only openWriter uses it.
@@ -34,32 +34,32 @@ type claimant struct {
 
 // isStale reports whether owner is of another job of this cluster that has ended. A recent job that the assignment lacks
 // has started since, or is of another cluster with the same ID.
-func (c *claimant) isStale(owner *receipt.Owner) bool {
+func (c *destinationLocker) isStale(owner *receipt.Owner) bool {
 	assignment := c.config.Assignment
 	return c.hasEnded(owner.JobID) ||
 		c.isOfCluster(owner) && !slices.Contains(assignment.GetUnfinishedJobIds(), owner.JobID) &&
 			owner.ClaimTime.Unix() < assignment.GetHistoryStartUnixSeconds()
 }
 
-func (c *claimant) hasEnded(jobID string) bool {
+func (c *destinationLocker) hasEnded(jobID string) bool {
 	return slices.Contains(c.config.Assignment.GetExternalEndedJobIds(), jobID) ||
 		slices.Contains(c.config.Assignment.GetEndedJobIds(), jobID)
 }
 
 // isOfCluster also recognizes a job that has claimed under the cluster's earlier credentials or work store.
-func (c *claimant) isOfCluster(owner *receipt.Owner) bool {
+func (c *destinationLocker) isOfCluster(owner *receipt.Owner) bool {
 	return owner.ClusterID != "" && owner.ClusterID == c.config.ClusterID ||
 		slices.Contains(c.config.Assignment.GetUnfinishedJobIds(), owner.JobID)
 }
 
-func (c *claimant) listEnclosingJobIDs() (jobIDs []string) {
+func (c *destinationLocker) listEnclosingJobIDs() (jobIDs []string) {
 	for _, enclosing := range c.config.Assignment.GetEnclosingJobs() {
 		jobIDs = append(jobIDs, enclosing.GetJobId())
 	}
 	return jobIDs
 }
 
-func (c *claimant) isOwn(owner *receipt.Owner) bool {
+func (c *destinationLocker) isOwn(owner *receipt.Owner) bool {
 	return owner != nil && owner.JobID == c.config.JobID
 }
 
@@ -74,7 +74,11 @@ func isReleased(ctx context.Context, target store.Metadata, owner *receipt.Owner
 
 // readOwner returns the owner record, which may be nil, or ErrOwned if the job cannot claim the destination.
 // Only a listing may replace a stale record, so a gateway that wakes after its job has ended never does.
-func (c *claimant) readOwner(ctx context.Context, target store.Metadata, isListing bool) (*receipt.Owner, error) {
+func (c *destinationLocker) readOwner(
+	ctx context.Context,
+	target store.Metadata,
+	isListing bool,
+) (*receipt.Owner, error) {
 	owner, err := c.readOwnRecord(ctx, target)
 	if owner == nil || c.isOwn(owner) {
 		return owner, err
@@ -96,7 +100,7 @@ func describeLateRecord(author string) error {
 }
 
 // checkOwner is readOwner for the record of another job for the whole root.
-func (c *claimant) checkOwner(ctx context.Context, target store.Metadata, owner *receipt.Owner, isListing bool,
+func (c *destinationLocker) checkOwner(ctx context.Context, target store.Metadata, owner *receipt.Owner, isListing bool,
 ) (*receipt.Owner, error) {
 	if isListing && c.isStale(owner) {
 		return owner, nil
@@ -117,7 +121,7 @@ func (c *claimant) checkOwner(ctx context.Context, target store.Metadata, owner 
 
 // openWriter returns a writer in the scope of the job's claim, which it makes in pass if there is none, and its record.
 // wasClaimed means that pass has had a claim.
-func (c *claimant) openWriter(
+func (c *destinationLocker) openWriter(
 	ctx context.Context, target store.Store, pass uint32, isListing, wasClaimed bool,
 ) (store.Writer, *receipt.Owner, error) {
 	for {
@@ -165,7 +169,7 @@ func (c *claimant) openWriter(
 }
 
 // openOwnWriter returns a writer in the scope of owner, which is the job's record.
-func (c *claimant) openOwnWriter(ctx context.Context, target store.Store, owner *receipt.Owner, isListing bool,
+func (c *destinationLocker) openOwnWriter(ctx context.Context, target store.Store, owner *receipt.Owner, isListing bool,
 ) (store.Writer, error) {
 	writer, err := target.OpenWriter(ctx, getScope(owner).formatDataID(), c.config.GatewayID)
 	if err != nil {
@@ -184,7 +188,7 @@ func (c *claimant) openOwnWriter(ctx context.Context, target store.Store, owner 
 }
 
 // openClaimingWriter also runs checkUncomparedReceipts if checksReceipts is set.
-func (c *claimant) openClaimingWriter(
+func (c *destinationLocker) openClaimingWriter(
 	ctx context.Context, target store.Store, pass uint32, checksReceipts bool,
 ) (store.Writer, error) {
 	var receiptCheck errgroup.Group
@@ -206,7 +210,7 @@ func (c *claimant) openClaimingWriter(
 }
 
 // explainFence names the owner instead of err if a concurrent claim has won, and has fenced this one as an orphan.
-func (c *claimant) explainFence(ctx context.Context, target store.Store, isListing bool, err error) error {
+func (c *destinationLocker) explainFence(ctx context.Context, target store.Store, isListing bool, err error) error {
 	if errors.Is(err, store.ErrFenced) {
 		if _, conflict := c.readOwner(ctx, target, isListing); errors.Is(conflict, receipt.ErrOwned) {
 			return conflict
@@ -220,7 +224,7 @@ func (c *claimant) explainFence(ctx context.Context, target store.Store, isListi
 
 // checkUncomparedReceipts ends a pass that lacks a claim if the destination has receipts of another job. Its listing
 // has then not seen them, as on a bare mount point, or the claim was deleted.
-func (c *claimant) checkUncomparedReceipts(ctx context.Context, target store.Store) error {
+func (c *destinationLocker) checkUncomparedReceipts(ctx context.Context, target store.Store) error {
 	table, err := receipt.OpenTable(ctx, target)
 	if err != nil {
 		return err
@@ -237,7 +241,7 @@ func shareClaimTime(writer store.Writer, claimTime time.Time) {
 
 // completeOldRecord adds what release c4617ce omitted from the job's own record, so that a later job of the cluster
 // can take it over.
-func (c *claimant) completeOldRecord(ctx context.Context, writer store.Writer, owner receipt.Owner) error {
+func (c *destinationLocker) completeOldRecord(ctx context.Context, writer store.Writer, owner receipt.Owner) error {
 	owner.Origin = c.origin
 	owner.ClusterID = c.config.ClusterID
 	return receipt.WriteOwner(ctx, writer.WriteMetadata, owner)
@@ -263,7 +267,7 @@ func isRevoked(ctx context.Context, target store.Store, claimed scope) bool {
 
 // writeClaim checks the enclosing and nested destinations again after it writes record. Of two jobs that claim
 // nested destinations concurrently, at least one therefore sees the other.
-func (c *claimant) writeClaim(
+func (c *destinationLocker) writeClaim(
 	ctx context.Context, target store.Store, writer store.Writer, previous *receipt.Owner, record receipt.Owner,
 ) error {
 	if !c.isWholeRoot() {
@@ -291,7 +295,7 @@ func (c *claimant) writeClaim(
 }
 
 // writeRecord creates record, or replaces previous.
-func (c *claimant) writeRecord(
+func (c *destinationLocker) writeRecord(
 	ctx context.Context, fenced store.Store, writer store.Writer, previous *receipt.Owner, record receipt.Owner,
 ) error {
 	if previous == nil {
@@ -306,7 +310,7 @@ func (c *claimant) writeRecord(
 }
 
 // confirmClaim follows the write of record. isNew means that no earlier record has named a job.
-func (c *claimant) confirmClaim(
+func (c *destinationLocker) confirmClaim(
 	ctx context.Context,
 	target, fenced store.Store,
 	record *receipt.Owner,
@@ -335,7 +339,7 @@ func replaceOwner(ctx context.Context, writer store.Writer, previous *receipt.Ow
 }
 
 // endStaleClaim does the cleanup that the owner could not.
-func (c *claimant) endStaleClaim(ctx context.Context, target store.Store, owner *receipt.Owner) error {
+func (c *destinationLocker) endStaleClaim(ctx context.Context, target store.Store, owner *receipt.Owner) error {
 	for _, id := range []string{getScope(owner).formatDataID(), getScope(owner).formatFinishID()} {
 		if err := target.FinishJob(ctx, id); err != nil {
 			return err
@@ -347,9 +351,9 @@ func (c *claimant) endStaleClaim(ctx context.Context, target store.Store, owner 
 	return recordUnfinishedDelivery(ctx, target, owner)
 }
 
-// checkNesting returns ErrOwned if a directory above the destination has an owner that has not ceded it, or, with
+// checkNesting returns ErrOwned if a directory above the destination has an owner that has not delegated it, or, with
 // listsObjects, if a job of another cluster owns one below it. Otherwise the inventory finds the owners below.
-func (c *claimant) checkNesting(ctx context.Context, target store.Store, listsObjects bool) error {
+func (c *destinationLocker) checkNesting(ctx context.Context, target store.Store, listsObjects bool) error {
 	listingCtx, cancelListing := context.WithCancel(ctx)
 	defer cancelListing()
 	return pipeline.RunTogether(func() error {
@@ -368,7 +372,7 @@ func (c *claimant) checkNesting(ctx context.Context, target store.Store, listsOb
 	})
 }
 
-func (c *claimant) checkLateNestedOwners(ctx context.Context, target store.Store) error {
+func (c *destinationLocker) checkLateNestedOwners(ctx context.Context, target store.Store) error {
 	for object, err := range target.List(ctx, store.KeyRange{}) {
 		var owner *receipt.Owner
 		if err == nil {
@@ -386,9 +390,9 @@ func (c *claimant) checkLateNestedOwners(ctx context.Context, target store.Store
 
 // checkLateNestedOwner is checkNestedOwner for a claim that follows the listing. If the owner has not compared its keys
 // with this job's, as under another name of the store, this job must list again to do so.
-func (c *claimant) checkLateNestedOwner(ctx context.Context, owner *receipt.Owner, recordKey string) error {
-	isCeded, err := c.checkNestedOwner(ctx, owner, recordKey)
-	if err != nil || !isCeded || c.isOwn(owner) || !owner.IsShared() && c.isStale(owner) ||
+func (c *destinationLocker) checkLateNestedOwner(ctx context.Context, owner *receipt.Owner, recordKey string) error {
+	isDelegated, err := c.checkNestedOwner(ctx, owner, recordKey)
+	if err != nil || !isDelegated || c.isOwn(owner) || !owner.IsShared() && c.isStale(owner) ||
 		slices.Contains(owner.EnclosingJobIDs, c.config.JobID) {
 		return err
 	}
@@ -410,7 +414,7 @@ func resolveRoot(url string) string {
 
 // checkAncestorOwner accepts a running job only if the coordinator knows that it encloses the destination, because the
 // source gateway compares the keys of just those jobs. The coordinator does not recognize a store under another name.
-func (c *claimant) checkAncestorOwner(ctx context.Context, url string) error {
+func (c *destinationLocker) checkAncestorOwner(ctx context.Context, url string) error {
 	owner, err := c.readAncestorOwner(ctx, url)
 	if errors.Is(err, store.ErrOutage) || errors.Is(err, receipt.ErrOwned) {
 		return fmt.Errorf("enclosing directory %q: %w", url, err)
@@ -444,7 +448,7 @@ func mayHaveOwnerRecord(url string) bool {
 	return err == nil
 }
 
-func (c *claimant) readAncestorOwner(ctx context.Context, url string) (*receipt.Owner, error) {
+func (c *destinationLocker) readAncestorOwner(ctx context.Context, url string) (*receipt.Owner, error) {
 	ancestor, err := c.config.OpenAncestor(ctx, url)
 	if err != nil {
 		return nil, err
@@ -465,9 +469,9 @@ func (c *claimant) readAncestorOwner(ctx context.Context, url string) (*receipt.
 }
 
 // checkNestedOwner accepts the jobs of this cluster, whose coordinator admits only those that share no key.
-// It also accepts a released claim, which cedes nothing.
-func (c *claimant) checkNestedOwner(ctx context.Context, owner *receipt.Owner, recordKey string,
-) (isCeded bool, _ error) {
+// It also accepts a released claim, which delegates nothing.
+func (c *destinationLocker) checkNestedOwner(ctx context.Context, owner *receipt.Owner, recordKey string,
+) (isDelegated bool, _ error) {
 	if owner.IsShared() {
 		return c.checkNestedRanges(ctx, strings.TrimSuffix(recordKey, "/"+receipt.OwnerPath))
 	}
@@ -485,8 +489,8 @@ func (c *claimant) checkNestedOwner(ctx context.Context, owner *receipt.Owner, r
 
 // resolveNestedOwner implements compare.Policy.CheckNestedOwner. The first listing ends the claim of an ended job.
 func (d *Destination) resolveNestedOwner(ctx context.Context, owner *receipt.Owner, recordKey string,
-) (isCeded bool, _ error) {
-	c := &d.writers.claimant
+) (isDelegated bool, _ error) {
+	c := &d.writers.destinationLocker
 	if owner.IsShared() || !c.isStale(owner) || c.isOwn(owner) || d.tokens.getTopology().GetPass() > 1 {
 		return c.checkNestedOwner(ctx, owner, recordKey)
 	}
@@ -504,7 +508,7 @@ func (d *Destination) resolveNestedOwner(ctx context.Context, owner *receipt.Own
 	return false, receipt.DeleteOwner(ctx, nested)
 }
 
-func (c *claimant) openSubdirectory(ctx context.Context, subdirectory string) (store.Store, error) {
+func (c *destinationLocker) openSubdirectory(ctx context.Context, subdirectory string) (store.Store, error) {
 	url := c.config.getLocation().GetUrl()
 	if root, isDirectory := storeurl.GetDirectory(url); isDirectory {
 		return local.OpenBelow(root, subdirectory, local.SyncFiles)

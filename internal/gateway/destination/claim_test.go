@@ -26,10 +26,10 @@ func TestClaimBelowARunningJobOfTheClusterNeedsItsCession(t *testing.T) {
 	}
 	require.ErrorIs(t, startGateway(t, filepath.Join(root, "link/sub"), "a-1", "own").startListing(), receipt.ErrOwned)
 
-	ceded := startGateway(t, filepath.Join(root, "out/ceded"), "a-3", "ceded")
-	ceded.config.Assignment.UnfinishedJobIds = []string{"a-1"}
-	ceded.config.Assignment.EnclosingJobs = []*wire.EnclosingJob{{JobId: "a-1", Prefix: "ceded/"}}
-	require.NoError(t, ceded.startListing())
+	delegated := startGateway(t, filepath.Join(root, "out/ceded"), "a-3", "ceded")
+	delegated.config.Assignment.UnfinishedJobIds = []string{"a-1"}
+	delegated.config.Assignment.EnclosingJobs = []*wire.EnclosingJob{{JobId: "a-1", Prefix: "ceded/"}}
+	require.NoError(t, delegated.startListing())
 	require.NoError(t, startGateway(t, filepath.Join(root, "out/run/sub"), "a-4", "later").startListing(),
 		"the outer job has ended")
 }
@@ -85,12 +85,12 @@ func TestUnreadableMarkerKeepsTheDeliveryRecordComplete(t *testing.T) {
 
 func TestFirstListingEndsTheNestedClaimOfAnEndedJob(t *testing.T) {
 	for name, test := range map[string]struct {
-		pass               uint32
-		isRunning, isCeded bool
+		pass                   uint32
+		isRunning, isDelegated bool
 	}{
 		"ended job":                          {pass: 1},
-		"running job":                        {pass: 1, isRunning: true, isCeded: true},
-		"job that started after the gateway": {pass: 2, isCeded: true},
+		"running job":                        {pass: 1, isRunning: true, isDelegated: true},
+		"job that started after the gateway": {pass: 2, isDelegated: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			root := t.TempDir()
@@ -103,14 +103,14 @@ func TestFirstListingEndsTheNestedClaimOfAnEndedJob(t *testing.T) {
 			}
 			page, err := outer.listInventory(t.Context(), outer.target, compare.BuildFirstRequest(1, nil))
 			require.NoError(t, err)
-			require.Equal(t, test.isCeded, len(page.CededPrefixes) > 0)
+			require.Equal(t, test.isDelegated, len(page.DelegatedPrefixes) > 0)
 
 			inner.writeObject("second")
 			_, err = inner.target.Stat(t.Context(), "second")
-			require.Equal(t, test.isCeded, err == nil, err)
+			require.Equal(t, test.isDelegated, err == nil, err)
 			owner, err := receipt.ReadOwner(t.Context(), inner.target)
 			require.NoError(t, err)
-			require.Equal(t, test.isCeded, owner != nil)
+			require.Equal(t, test.isDelegated, owner != nil)
 		})
 	}
 }

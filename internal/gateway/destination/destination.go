@@ -101,8 +101,8 @@ func New(config Config) (*Destination, error) {
 		memory: semaphore.NewWeighted(int64(config.MemoryLimit)),
 	}
 	d.writers = &writerProvider{
-		claimant:    claimant{config: config, origin: describeOrigin(config)},
-		getTopology: d.tokens.getTopology,
+		destinationLocker: destinationLocker{config: config, origin: describeOrigin(config)},
+		getTopology:       d.tokens.getTopology,
 	}
 	d.intents = receipt.NewIntentLog(func(ctx context.Context, name string, content []byte) error {
 		return d.writers.useWriter(ctx, func(writer store.Writer) error { return writer.WriteMetadata(ctx, name, content) })

@@ -15,7 +15,7 @@ import (
 
 // checkListingAccess is readOwner for a listing. It also refuses a job that has lost or exchanged the destination's
 // filter. A job claims the destination only after this check, so its own claim shows that it has passed.
-func (c *claimant) checkListingAccess(ctx context.Context, target store.Metadata) (*receipt.Owner, error) {
+func (c *destinationLocker) checkListingAccess(ctx context.Context, target store.Metadata) (*receipt.Owner, error) {
 	var history receipt.JobHistory
 	var historyErr, ancestorErr error
 	var reads sync.WaitGroup
@@ -41,7 +41,7 @@ func (c *claimant) checkListingAccess(ctx context.Context, target store.Metadata
 	return owner, ancestorErr
 }
 
-func (c *claimant) checkAncestorFilters(ctx context.Context) error {
+func (c *destinationLocker) checkAncestorFilters(ctx context.Context) error {
 	if c.hasFilter() {
 		return nil
 	}
@@ -51,10 +51,10 @@ func (c *claimant) checkAncestorFilters(ctx context.Context) error {
 	})
 }
 
-func (c *claimant) hasFilter() bool { return len(c.config.getLocation().GetRules()) > 0 }
+func (c *destinationLocker) hasFilter() bool { return len(c.config.getLocation().GetRules()) > 0 }
 
 // checkNestedFilter implements compare.Policy.CheckNestedFilter.
-func (c *claimant) checkNestedFilter(ctx context.Context, subdirectory string) error {
+func (c *destinationLocker) checkNestedFilter(ctx context.Context, subdirectory string) error {
 	if c.hasFilter() {
 		return nil
 	}
@@ -63,7 +63,7 @@ func (c *claimant) checkNestedFilter(ctx context.Context, subdirectory string) e
 
 // checkOtherRootFilter refuses a job without a filter if the last job in directory, which is above or below the
 // destination, had one. It ignores unreadable records, because the job's credentials need not grant access to them.
-func (c *claimant) checkOtherRootFilter(
+func (c *destinationLocker) checkOtherRootFilter(
 	ctx context.Context, directory string, openStore func(context.Context, string) (store.Store, error),
 ) error {
 	var history receipt.JobHistory

@@ -14,7 +14,7 @@ import (
 
 // protectDirectories limits the deletions of segment, which r is about to apply.
 func (d *Destination) protectDirectories(
-	ctx context.Context, target store.Store, pass *wire.Pass, r *retirer, segment manifest.Segment,
+	ctx context.Context, target store.Store, pass *wire.Pass, r *receiptUpdater, segment manifest.Segment,
 ) (err error) {
 	deletesCopies := slices.ContainsFunc(
 		segment.Entries,
@@ -80,7 +80,7 @@ func listDirectoryTimes(entries []manifest.Entry) (updates []store.ModeTimeUpdat
 
 // restoreDirectoryTimes follows the deletions of each segment, so the order of the segments does not matter.
 // It ignores a directory that is missing or has another owner.
-func (r retirer) restoreDirectoryTimes(ctx context.Context, updates []store.ModeTimeUpdate) error {
+func (r receiptUpdater) restoreDirectoryTimes(ctx context.Context, updates []store.ModeTimeUpdate) error {
 	updater, isSupported := r.writer.(store.ModeTimeWriter)
 	if !isSupported || !r.isDirectory || len(updates) == 0 {
 		return nil

@@ -87,14 +87,14 @@ func (d *Destination) listLocks(ctx context.Context, target store.Store, pass *w
 }
 
 // isLocked reports whether key is below one of lockedDirectories.
-func (r retirer) isLocked(key string) bool {
+func (r receiptUpdater) isLocked(key string) bool {
 	isLocked, _ := r.lockedDirectories.findLock(key)
 	return isLocked
 }
 
 // recordLocks stores the sentinels of a withdrawal segment that stay in place. isRefused and receipts are indexed like
 // its entries. A sentinel need not have a receipt, so the locks have a file of their own.
-func (r retirer) recordLocks(
+func (r receiptUpdater) recordLocks(
 	ctx context.Context, id receipt.FileID, segment manifest.Segment, receipts []receipt.Receipt, isRefused []bool,
 ) error {
 	var kept []manifest.Entry

@@ -266,7 +266,7 @@ func (c *objectCheck) lookUpObject(ctx context.Context, stored *receipt.Receipt)
 // isIntact compares a differing object again if it has another version by then. A FUSE or network file system may
 // answer a lookup from its cache, which the read renews.
 func (c *objectCheck) isIntact(ctx context.Context, object store.Object, stored *receipt.Receipt) (bool, error) {
-	comparer := retirer{target: c.target}
+	comparer := receiptUpdater{target: c.target}
 	if isIntact, err := comparer.hasRecordedContent(ctx, object, stored); isIntact || err != nil {
 		return isIntact, err
 	}

@@ -13,7 +13,7 @@ import (
 
 // revokeOrphanedWriters fences the writers of all other jobs, in a destination that had no owner record. A job whose
 // record was deleted may still be running.
-func (c *claimant) revokeOrphanedWriters(ctx context.Context, target store.Store) error {
+func (c *destinationLocker) revokeOrphanedWriters(ctx context.Context, target store.Store) error {
 	scopeIDs, err := listOpenScopes(ctx, target, []string{c.config.JobID})
 	if err != nil {
 		return err
@@ -23,7 +23,7 @@ func (c *claimant) revokeOrphanedWriters(ctx context.Context, target store.Store
 
 // revokeOrphanedAncestorWriters is revokeOrphanedWriters for the directory at url, which encloses the destination. It
 // spares the jobs of this cluster, whose coordinator admits only those that share no key.
-func (c *claimant) revokeOrphanedAncestorWriters(ctx context.Context, url string) error {
+func (c *destinationLocker) revokeOrphanedAncestorWriters(ctx context.Context, url string) error {
 	var scopeIDs []string
 	ancestor, err := c.config.OpenAncestor(ctx, url)
 	if err == nil {

@@ -14,10 +14,10 @@ import (
 // Jobs of one cluster share a root if their directories are disjoint. Each has its own claim, and the root has a shared
 // record for as long as there is one. See journal/ownership-by-range.md.
 
-func (c *claimant) isWholeRoot() bool { return c.origin.Directories.IsWholeRoot() }
+func (c *destinationLocker) isWholeRoot() bool { return c.origin.Directories.IsWholeRoot() }
 
 // readOwnRecord returns the record that a claim of the job would have written or replaced.
-func (c *claimant) readOwnRecord(ctx context.Context, target store.Metadata) (*receipt.Owner, error) {
+func (c *destinationLocker) readOwnRecord(ctx context.Context, target store.Metadata) (*receipt.Owner, error) {
 	return receipt.ReadOwnerRecord(ctx, target, receipt.FormatOwnerName(c.config.JobID, c.isWholeRoot()))
 }
 
@@ -29,7 +29,10 @@ type rangeClaims struct {
 	active, ended []receipt.RangeClaim
 }
 
-func (c *claimant) listRangeClaims(ctx context.Context, target store.Metadata) (claims rangeClaims, err error) {
+func (c *destinationLocker) listRangeClaims(
+	ctx context.Context,
+	target store.Metadata,
+) (claims rangeClaims, err error) {
 	if claims.all, err = receipt.ListRangeClaims(ctx, target); err != nil {
 		return claims, err
 	}
@@ -61,7 +64,7 @@ func (r rangeClaims) listOwners() (owners []*receipt.Owner) {
 }
 
 // checkRangeClaims returns ErrOwned if an active claim overlaps the job's range, or is of another cluster.
-func (c *claimant) checkRangeClaims(ctx context.Context, target store.Metadata) (rangeClaims, error) {
+func (c *destinationLocker) checkRangeClaims(ctx context.Context, target store.Metadata) (rangeClaims, error) {
 	claims, err := c.listRangeClaims(ctx, target)
 	for i := 0; i < len(claims.active) && err == nil; i++ {
 		owner := claims.active[i].Owner
@@ -76,7 +79,7 @@ func (c *claimant) checkRangeClaims(ctx context.Context, target store.Metadata) 
 
 // admitClaim follows the write of the job's record. It checks and fences the other range claims, and ends those of the
 // jobs that have ended. It reports whether there was a writer that could delete the shared record.
-func (c *claimant) admitClaim(ctx context.Context, target, fenced store.Store) (hadCloser bool, _ error) {
+func (c *destinationLocker) admitClaim(ctx context.Context, target, fenced store.Store) (hadCloser bool, _ error) {
 	claims, err := c.checkRangeClaims(ctx, target)
 	if err == nil {
 		hadCloser, err = fenceClosers(ctx, target, claims.all)
@@ -94,7 +97,7 @@ func (c *claimant) admitClaim(ctx context.Context, target, fenced store.Store) (
 }
 
 // endRangeClaim is endStaleClaim that also removes the files of the claim, which no other job replaces.
-func (c *claimant) endRangeClaim(ctx context.Context, target store.Store, owner *receipt.Owner) error {
+func (c *destinationLocker) endRangeClaim(ctx context.Context, target store.Store, owner *receipt.Owner) error {
 	err := c.endStaleClaim(ctx, target, owner)
 	if err == nil {
 		err = deleteJobFiles(ctx, target, owner.JobID)
@@ -134,7 +137,7 @@ func fenceClosers(ctx context.Context, target store.Store, claims []receipt.Rang
 }
 
 // readRootOwner returns the root's record, which may be nil, unless that is of an unfinished job for the whole root.
-func (c *claimant) readRootOwner(ctx context.Context, target store.Metadata) (*receipt.Owner, error) {
+func (c *destinationLocker) readRootOwner(ctx context.Context, target store.Metadata) (*receipt.Owner, error) {
 	owner, err := receipt.ReadOwner(ctx, target)
 	if owner == nil || owner.IsShared() {
 		return owner, err
@@ -143,7 +146,7 @@ func (c *claimant) readRootOwner(ctx context.Context, target store.Metadata) (*r
 }
 
 // writeRangeClaim is writeClaim for a job for some directories. previous is nil, or its record of an earlier pass.
-func (c *claimant) writeRangeClaim(
+func (c *destinationLocker) writeRangeClaim(
 	ctx context.Context, target store.Store, writer store.Writer, previous *receipt.Owner, record receipt.Owner,
 ) error {
 	if err := c.writeRecord(ctx, store.FenceMetadata(target, writer), writer, previous, record); err != nil {
@@ -159,7 +162,7 @@ func (c *claimant) writeRangeClaim(
 
 // confirmRangeClaim makes the job's record exclude other jobs. Each gateway repeats it before it lists, because the
 // one that wrote the record may have stopped.
-func (c *claimant) confirmRangeClaim(
+func (c *destinationLocker) confirmRangeClaim(
 	ctx context.Context,
 	target store.Store,
 	writer store.Writer,
@@ -183,7 +186,7 @@ func (c *claimant) confirmRangeClaim(
 }
 
 // shareRoot gives the root a shared record that no earlier request can delete.
-func (c *claimant) shareRoot(
+func (c *destinationLocker) shareRoot(
 	ctx context.Context, target store.Store, writer store.Writer, own *receipt.Owner, hadCloser bool,
 ) error {
 	for {
@@ -206,8 +209,8 @@ func (c *claimant) shareRoot(
 	}
 }
 
-// findEnclosingRange returns an owner that has not ceded the destination, whose keys in ancestor start with prefix.
-func (c *claimant) findEnclosingRange(
+// findEnclosingRange returns an owner that has not delegated the destination, whose keys in ancestor start with prefix.
+func (c *destinationLocker) findEnclosingRange(
 	ctx context.Context,
 	ancestor store.Store,
 	prefix string,
@@ -222,7 +225,7 @@ func (c *claimant) findEnclosingRange(
 }
 
 // checkNestedRanges is checkNestedOwner for a subdirectory with a shared record.
-func (c *claimant) checkNestedRanges(ctx context.Context, subdirectory string) (isCeded bool, _ error) {
+func (c *destinationLocker) checkNestedRanges(ctx context.Context, subdirectory string) (isDelegated bool, _ error) {
 	nested, err := c.openSubdirectory(ctx, subdirectory)
 	if err != nil {
 		return false, err

@@ -67,7 +67,7 @@ func (f *finisher) endRangeClaim(ctx context.Context) error {
 		return err
 	}
 	closer := rootCloser{
-		claimant: &f.writers.claimant, target: target, owner: f.owner, writer: f.writer,
+		destinationLocker: &f.writers.destinationLocker, target: target, owner: f.owner, writer: f.writer,
 		isReleasing: !f.task.GetKeepsClaim(), removeProbes: f.removeRecordedProbes,
 	}
 	if f.task.GetComplete() {
@@ -84,9 +84,13 @@ func (f *finisher) endRangeClaim(ctx context.Context) error {
 
 // abandonRangeClaim removes a claim under which the job has changed nothing. Other jobs may have left the shared record
 // to it.
-func (c *claimant) abandonRangeClaim(ctx context.Context, target store.Store, writer store.Writer, owner *receipt.Owner,
+func (c *destinationLocker) abandonRangeClaim(
+	ctx context.Context,
+	target store.Store,
+	writer store.Writer,
+	owner *receipt.Owner,
 ) error {
-	closer := rootCloser{claimant: c, target: target, owner: owner, writer: writer, isReleasing: true}
+	closer := rootCloser{destinationLocker: c, target: target, owner: owner, writer: writer, isReleasing: true}
 	if err := closer.closeRoot(ctx); err != nil {
 		return err
 	}
@@ -97,7 +101,7 @@ func (c *claimant) abandonRangeClaim(ctx context.Context, target store.Store, wr
 // deletes the shared record. Both depend on a listing of the claims, so they pass through a writer that a flag has named
 // before that listing. A job that the listing misses finds that flag, and fences the writer.
 type rootCloser struct {
-	*claimant
+	*destinationLocker
 	target store.Store
 	owner  *receipt.Owner
 	// writer changes the files of the job's own claim.

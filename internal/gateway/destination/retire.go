@@ -41,7 +41,7 @@ func (d *Destination) retireReceipts(ctx context.Context, target store.Store, pa
 	id := d.identifyRetirementFile(pass, request, segment.Stage)
 	return d.useDeletionWriter(ctx, target, pass, id.SegmentIndex, segment.IsWithdrawal, func(writer store.Writer) error {
 		_, isDirectory := storeurl.GetDirectory(d.config.getLocation().GetUrl())
-		r := retirer{
+		r := receiptUpdater{
 			policy: &d.policy, target: store.FenceMetadata(target, writer),
 			writer: writer, warnOfKeptCopy: d.warnOfKeptCopy, warnOfKeptSentinel: d.warnOfKeptSentinel,
 			isDirectory: isDirectory,
@@ -144,8 +144,8 @@ func dropEmptyReceipts(receipts []receipt.Receipt) []receipt.Receipt {
 	return slices.DeleteFunc(slices.Clone(receipts), func(r receipt.Receipt) bool { return r.Key == "" })
 }
 
-// A retirer applies one RetireReceiptsRequest.
-type retirer struct {
+// A receiptUpdater applies one RetireReceiptsRequest.
+type receiptUpdater struct {
 	policy                             *compare.Policy
 	target                             store.Store
 	writer                             store.Writer
@@ -173,7 +173,7 @@ func (d *Destination) warnOfKeptSentinel(err error) {
 
 // recordDeletions precedes the deletions. It updates their receipts, and stores them, so that an object that an
 // interrupted task deleted can be told from one that was lost or taken. The final receipts replace that file.
-func (r retirer) recordDeletions(
+func (r receiptUpdater) recordDeletions(
 	ctx context.Context, id receipt.FileID, entries []manifest.Entry, receipts []receipt.Receipt,
 ) error {
 	candidates := map[string]*receipt.Receipt{}
@@ -228,15 +228,15 @@ func (r retirer) recordDeletions(
 	return receipt.WriteFile(ctx, r.target, id, marked)
 }
 
-func (r retirer) deletesObject(planned decision.Decision, stored *receipt.Receipt) bool {
+func (r receiptUpdater) deletesObject(planned decision.Decision, stored *receipt.Receipt) bool {
 	return planned.Action == decision.Delete && stored.Key != "" && r.policy.Directories.ContainsKey(stored.Key) &&
 		!stored.State.IsTombstone() && !r.isLocked(stored.Key)
 }
 
 // retireObject sets the state of stored, after any deletion that the state records.
-func (r retirer) retireObject(ctx context.Context, entry *manifest.Entry, stored *receipt.Receipt) error {
+func (r receiptUpdater) retireObject(ctx context.Context, entry *manifest.Entry, stored *receipt.Receipt) error {
 	planned := entry.Decisions[0]
-	if stored.State == receipt.StateForgotten && stored.Flags&receipt.FlagDeleting != 0 {
+	if stored.State == receipt.StateAbsent && stored.Flags&receipt.FlagDeleting != 0 {
 		stored.State = receipt.StateDeleted // The source has lost a sentinel that an earlier pass withdrew.
 		stored.UnixSeconds = time.Now().Unix()
 	}
@@ -269,7 +269,7 @@ func (r retirer) retireObject(ctx context.Context, entry *manifest.Entry, stored
 		return nil
 	}
 	if stored.Kind == store.KindDirectory && r.isDirectory && r.policy.DeletesRemoved {
-		stored.State = receipt.StateForgotten // If it stays, the deletion of its last entry may remove it.
+		stored.State = receipt.StateAbsent // If it stays, the deletion of its last entry may remove it.
 	}
 	if !isDeleted {
 		return r.clearCanceledDeletion(ctx, stored)
@@ -300,7 +300,7 @@ func (r retirer) retireObject(ctx context.Context, entry *manifest.Entry, stored
 
 // clearCanceledDeletion removes receipt.FlagDeleting if the copy still exists, so that its later absence counts as
 // consumption.
-func (r retirer) clearCanceledDeletion(ctx context.Context, stored *receipt.Receipt) error {
+func (r receiptUpdater) clearCanceledDeletion(ctx context.Context, stored *receipt.Receipt) error {
 	if stored.Flags&receipt.FlagDeleting == 0 {
 		return nil
 	}
@@ -315,7 +315,7 @@ func (r retirer) clearCanceledDeletion(ctx context.Context, stored *receipt.Rece
 
 // deleteCopy returns store.ErrChanged if the object of stored has other content or attributes. A fence, a hard link or
 // a chmod changes only its version.
-func (r retirer) deleteCopy(ctx context.Context, stored *receipt.Receipt, keptDepth int) error {
+func (r receiptUpdater) deleteCopy(ctx context.Context, stored *receipt.Receipt, keptDepth int) error {
 	if err := r.checkAttributes(ctx, stored); err != nil {
 		return err
 	}
@@ -339,7 +339,7 @@ func (r retirer) deleteCopy(ctx context.Context, stored *receipt.Receipt, keptDe
 
 // checkAttributes returns store.ErrChanged if the object of stored has other attributes, which the condition of a
 // deletion does not cover.
-func (r retirer) checkAttributes(ctx context.Context, stored *receipt.Receipt) error {
+func (r receiptUpdater) checkAttributes(ctx context.Context, stored *receipt.Receipt) error {
 	if r.isDirectory {
 		return nil
 	}
@@ -357,7 +357,7 @@ func (r retirer) checkAttributes(ctx context.Context, stored *receipt.Receipt) e
 }
 
 // restrictDirectories removes the permissions that entry.ParentModes lacks from the directories above its key.
-func (r retirer) restrictDirectories(ctx context.Context, entry *manifest.Entry) error {
+func (r receiptUpdater) restrictDirectories(ctx context.Context, entry *manifest.Entry) error {
 	updater, isSupported := r.writer.(store.ModeTimeWriter)
 	if !isSupported || !r.isDirectory {
 		return nil
@@ -368,7 +368,7 @@ func (r retirer) restrictDirectories(ctx context.Context, entry *manifest.Entry)
 }
 
 // confirmMissing checks a key that the inventory lacks, which also omits the objects of an unreadable directory.
-func (r retirer) confirmMissing(ctx context.Context, key string) (bool, error) {
+func (r receiptUpdater) confirmMissing(ctx context.Context, key string) (bool, error) {
 	if r.policy.DeliversOnce && !r.isDirectory {
 		return true, nil
 	}
@@ -380,7 +380,11 @@ func (r retirer) confirmMissing(ctx context.Context, key string) (bool, error) {
 }
 
 // hasRecordedContent reads object only if it has the size and kind of stored, but another version.
-func (r retirer) hasRecordedContent(ctx context.Context, object store.Object, stored *receipt.Receipt) (bool, error) {
+func (r receiptUpdater) hasRecordedContent(
+	ctx context.Context,
+	object store.Object,
+	stored *receipt.Receipt,
+) (bool, error) {
 	if stored.MatchesObject(object) {
 		return true, nil
 	}

@@ -68,7 +68,7 @@ func TestInterruptedDeletionDistinguishesConsumedObjects(t *testing.T) {
 	require.ErrorIs(t, g.retireReceipts(ctx, interruptedStore{g.target}, pass, request), errLostReply)
 	require.NoFileExists(t, filepath.Join(root, "deleted"))
 	require.Equal(t, receipt.StateConsumed, readReceipts()[0].State)
-	require.Equal(t, receipt.StateForgotten, g.policy.SelectMissingState(&readReceipts()[1]), "in a later pass")
+	require.Equal(t, receipt.StateAbsent, g.policy.SelectMissingState(&readReceipts()[1]), "in a later pass")
 
 	for range 2 {
 		require.NoError(t, g.retireReceipts(ctx, g.target, pass, request))

@@ -180,7 +180,7 @@ func (w *siblingWithdrawer) withdrawSentinels(ctx context.Context, receipts []re
 	}
 	// No task of this pass publishes these keys again, so only a later pass needs to fence this attempt.
 	return w.useDeletionWriter(ctx, w.target, w.pass, rand.Uint64(), true, func(writer store.Writer) error {
-		r := retirer{target: store.FenceMetadata(w.target, writer), writer: writer}
+		r := receiptUpdater{target: store.FenceMetadata(w.target, writer), writer: writer}
 		for i := range receipts {
 			receipts[i].Flags |= receipt.FlagDeleting
 		}
@@ -191,7 +191,7 @@ func (w *siblingWithdrawer) withdrawSentinels(ctx context.Context, receipts []re
 		err := pipeline.VisitIndexes(ctx, len(receipts), retireConcurrency, func(ctx context.Context, i int) error {
 			err := r.deleteCopy(ctx, &receipts[i], math.MaxInt)
 			if err == nil {
-				receipts[i].State = receipt.StateForgotten
+				receipts[i].State = receipt.StateAbsent
 			} else if store.IsObjectError(err) || errors.Is(err, store.ErrChanged) {
 				w.warnOfKeptSentinel(err)
 				return nil

@@ -30,7 +30,7 @@ func TestLateClaimListsAgainAfterAJobUnderAnotherNameClaimedASubdirectory(t *tes
 	outer.publishTopology(2, "source")
 	page, err := outer.listInventory(t.Context(), outer.target, compare.BuildFirstRequest(2, nil))
 	require.NoError(t, err)
-	require.Equal(t, [][]byte{[]byte("sub/")}, page.CededPrefixes)
+	require.Equal(t, [][]byte{[]byte("sub/")}, page.DelegatedPrefixes)
 	outer.writeObject("key")
 	require.FileExists(t, filepath.Join(root, "key"))
 }

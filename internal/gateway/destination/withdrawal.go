@@ -42,7 +42,7 @@ func (d *Destination) inspectSentinels(ctx context.Context, target store.Store, 
 func (d *Destination) disownWithdrawals(ctx context.Context, target store.Store, receipts []receipt.Receipt) error {
 	for i := range receipts {
 		stored := &receipts[i]
-		if stored.State != receipt.StateForgotten || stored.Flags&receipt.FlagDeleting == 0 {
+		if stored.State != receipt.StateAbsent || stored.Flags&receipt.FlagDeleting == 0 {
 			continue
 		}
 		table, err := d.getInventoryServer(target).GetTable(ctx)
@@ -62,7 +62,7 @@ func (d *Destination) disownWithdrawals(ctx context.Context, target store.Store,
 
 // retireSentinel returns the version to delete, and sets receipt.FlagDeleting in stored. If the sentinel is absent, it
 // makes stored a tombstone. It clears stored if the sentinel stays, or is not the job's to retire.
-func (r retirer) retireSentinel(entry *manifest.Entry, facts decision.Facts, stored *receipt.Receipt,
+func (r receiptUpdater) retireSentinel(entry *manifest.Entry, facts decision.Facts, stored *receipt.Receipt,
 ) (_ store.Version, locksDirectory bool, _ error) {
 	reason := entry.Decisions[0].Reason
 	_, isReadOnly := r.lockedDirectories.findLock(entry.Key)
@@ -82,9 +82,9 @@ func (r retirer) retireSentinel(entry *manifest.Entry, facts decision.Facts, sto
 			entry.Decisions[0].Reason = decision.ForeignObject // Its lock fails only the changes of the directory.
 		}
 	// The tombstone may be that of an earlier attempt, whose file this one replaces.
-	case reason != decision.Unselected || stored.State == receipt.StateForgotten ||
+	case reason != decision.Unselected || stored.State == receipt.StateAbsent ||
 		!stored.State.IsTombstone() && stored.GetProvenance(r.policy.SourceID).IsWritten():
-		stored.State = receipt.StateForgotten
+		stored.State = receipt.StateAbsent
 		return "", false, nil
 	}
 	*stored = receipt.Receipt{}
@@ -92,7 +92,7 @@ func (r retirer) retireSentinel(entry *manifest.Entry, facts decision.Facts, sto
 }
 
 // checkOutsideKey fails the job if it would have to withdraw a sentinel outside its directories, which it does not own.
-func (r retirer) checkOutsideKey(entry *manifest.Entry, facts decision.Facts) error {
+func (r receiptUpdater) checkOutsideKey(entry *manifest.Entry, facts decision.Facts) error {
 	if planned := entry.Decisions[0]; planned.Action != decision.Withdraw || !facts.Copy.Exists() ||
 		decision.DecideWithdrawal(planned.Reason, facts, r.policy.Options) == decision.IgnoreSentinel {
 		return nil
@@ -105,7 +105,7 @@ func (r retirer) checkOutsideKey(entry *manifest.Entry, facts decision.Facts) er
 // or sets its element of isRefused.
 // It first stores the receipts, so that a missing sentinel never counts as delivered once, and so that later jobs still
 // have the receipt of one that an interruption has left in place.
-func (r retirer) deleteSentinels(ctx context.Context, id receipt.FileID, entries []manifest.Entry,
+func (r receiptUpdater) deleteSentinels(ctx context.Context, id receipt.FileID, entries []manifest.Entry,
 	receipts []receipt.Receipt, versions []store.Version, isRefused []bool,
 ) error {
 	if !slices.ContainsFunc(versions, func(version store.Version) bool { return version != "" }) {
@@ -135,7 +135,7 @@ func (r retirer) deleteSentinels(ctx context.Context, id receipt.FileID, entries
 			}
 			err = nil
 		}
-		receipts[i].State = receipt.StateForgotten
+		receipts[i].State = receipt.StateAbsent
 		return err
 	})
 }

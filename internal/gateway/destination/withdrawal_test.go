@@ -55,7 +55,7 @@ func TestRetryKeepsTheWithdrawalOfAnUnselectedSentinel(t *testing.T) {
 			require.NoError(t, err)
 			receipts, err := table.LookupKeys(t.Context(), []string{"DONE"})
 			require.NoError(t, err)
-			require.Equal(t, receipt.StateForgotten, receipts[0].State)
+			require.Equal(t, receipt.StateAbsent, receipts[0].State)
 		})
 	}
 }

@@ -25,7 +25,7 @@ var errReleased = fmt.Errorf("%w: the job has released the destination", store.E
 // A writerProvider enforces the preconditions of every write: the job owns the destination, all lost gateways
 // are fenced, and the completion marker is deleted.
 type writerProvider struct {
-	claimant
+	destinationLocker
 	getTopology func() *wire.Topology
 	// heldPass is the last pass in which this gateway has used the claim, and lostPass the last that has replaced it.
 	heldPass, lostPass atomic.Uint32

@@ -8,8 +8,8 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/units"
 )
 
-// A budget bounds the trials that find nothing. Its unit is bytes of the job: every needed byte adds to the balance,
-// and a trial costs the bytes whose transfer takes 200 times as long. It is safe for concurrent use.
+// A budget bounds the attempts that find nothing. Its unit is bytes of the job: every needed byte adds to the balance,
+// and an attempt costs the bytes whose transfer takes 200 times as long. It is safe for concurrent use.
 type budget struct {
 	mutex     sync.Mutex
 	balance   float64
@@ -23,8 +23,8 @@ func (b *budget) addBytes(size units.Bytes) {
 	b.balance += float64(size)
 }
 
-// openTrial charges cost unless the balance is negative and stays so after all open trials have been closed.
-func (b *budget) openTrial(ctx context.Context, cost float64) bool {
+// openAttempt charges cost unless the balance is negative and stays so after all open attempts have been closed.
+func (b *budget) openAttempt(ctx context.Context, cost float64) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for b.balance < 0 {
@@ -44,7 +44,7 @@ func (b *budget) openTrial(ctx context.Context, cost float64) bool {
 	return true
 }
 
-func (b *budget) closeTrial(credit float64) {
+func (b *budget) closeAttempt(credit float64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.balance += credit

@@ -24,9 +24,9 @@ const (
 	sampleCost = 200 * float64(8*units.MiB)
 	// hashCostPerByte allows for one gateway that hashes while eight would send.
 	hashCostPerByte = 200 * 8
-	// A trial that finds a match is credited with matchCreditFactor times its cost.
+	// An attempt that finds a match is credited with matchCreditFactor times its cost.
 	matchCreditFactor = 16
-	// Every job can afford these trials without a match.
+	// Every job can afford these attempts without a match.
 	freeSampleCount   = 256
 	freeHashBytes     = 64 * units.MiB
 	freeMismatchCount = 3
@@ -39,7 +39,7 @@ const (
 
 	sizeMatchConcurrency = 16
 	trialConcurrency     = 128
-	// maxOpenEntryCount bounds the entries that wait for a trial.
+	// maxOpenEntryCount bounds the entries that wait for a lookup.
 	maxOpenEntryCount = 1 << 16
 	maxReaderCount    = 128
 )
@@ -77,8 +77,8 @@ type content struct {
 
 type sourceMember = member[*content]
 
-// A trial is a run of entries, of which only the last may be large enough for reuse.
-type trial struct {
+// A deduplicationBatch is a run of entries, of which only the last may be large enough for reuse.
+type deduplicationBatch struct {
 	entries []manifest.Entry
 	// subject is the member of the last entry, or nil.
 	subject *sourceMember
@@ -94,11 +94,11 @@ type trial struct {
 	hashCost float64
 }
 
-func (t *trial) getEntry() *manifest.Entry { return &t.entries[len(t.entries)-1] }
+func (t *deduplicationBatch) getEntry() *manifest.Entry { return &t.entries[len(t.entries)-1] }
 
-func (t *trial) countSlots() int64 { return int64(min(len(t.entries), maxOpenEntryCount)) }
+func (t *deduplicationBatch) countSlots() int64 { return int64(min(len(t.entries), maxOpenEntryCount)) }
 
-func (t *trial) hasMatch() bool {
+func (t *deduplicationBatch) hasMatch() bool {
 	isNotEmpty := func(objects []*wire.VerifiedObject) bool { return len(objects) > 0 }
 	return len(t.earlier) > 0 || slices.ContainsFunc(t.verified, isNotEmpty)
 }
@@ -139,7 +139,7 @@ func (f *Finder) FindOrigins(batches pipeline.Stream[[]manifest.Entry]) pipeline
 	sampled := pipeline.Map(admitted, trialConcurrency, f.matchSample)
 	hashed := pipeline.Map(f.admitHashes(sampled), trialConcurrency, f.hashMatches)
 	return func(ctx context.Context, emit func([]manifest.Entry) error) error {
-		return hashed(ctx, func(t *trial) error {
+		return hashed(ctx, func(t *deduplicationBatch) error {
 			defer f.entrySlots.Release(t.countSlots())
 			if t.subject != nil {
 				f.selectOrigins(t)
@@ -166,13 +166,13 @@ func (f *Finder) isCandidate(entry *manifest.Entry) bool {
 	return saving > 2*hashCost && !f.IsSentinel(entry.Key)
 }
 
-// splitBatch ends a trial at each candidate, and asks the destinations for the candidates' sizes.
-func (f *Finder) splitBatch(ctx context.Context, entries []manifest.Entry) ([]*trial, error) {
-	var trials []*trial
+// splitBatch ends a deduplicationBatch at each candidate, and asks the destinations for the candidates' sizes.
+func (f *Finder) splitBatch(ctx context.Context, entries []manifest.Entry) ([]*deduplicationBatch, error) {
+	var deduplicationBatches []*deduplicationBatch
 	start := 0
 	for i := range entries {
 		if f.isCandidate(&entries[i]) {
-			trials = append(trials, &trial{entries: entries[start : i+1]})
+			deduplicationBatches = append(deduplicationBatches, &deduplicationBatch{entries: entries[start : i+1]})
 			start = i + 1
 		}
 		if entries[i].GetNeedMask() != 0 {
@@ -181,10 +181,10 @@ func (f *Finder) splitBatch(ctx context.Context, entries []manifest.Entry) ([]*t
 	}
 	sizes := make([][]int64, len(f.Destinations))
 	err := pipeline.VisitIndexes(ctx, len(sizes), len(sizes), func(ctx context.Context, index int) (err error) {
-		sizes[index], err = f.matchSizes(ctx, index, trials)
+		sizes[index], err = f.matchSizes(ctx, index, deduplicationBatches)
 		return err
 	})
-	for _, t := range trials {
+	for _, t := range deduplicationBatches {
 		for index := range bitmask.IterateIndexes(t.getEntry().GetNeedMask()) {
 			if _, isFound := slices.BinarySearch(sizes[index], int64(t.getEntry().Size)); isFound {
 				t.sizeMask |= 1 << index
@@ -192,18 +192,22 @@ func (f *Finder) splitBatch(ctx context.Context, entries []manifest.Entry) ([]*t
 		}
 	}
 	if start < len(entries) {
-		trials = append(trials, &trial{entries: entries[start:]})
+		deduplicationBatches = append(deduplicationBatches, &deduplicationBatch{entries: entries[start:]})
 	}
-	return trials, err
+	return deduplicationBatches, err
 }
 
 // matchSizes returns, in ascending order, the sizes of needed subjects that a destination has.
-func (f *Finder) matchSizes(ctx context.Context, destinationIndex int, trials []*trial) ([]int64, error) {
+func (f *Finder) matchSizes(
+	ctx context.Context,
+	destinationIndex int,
+	deduplicationBatches []*deduplicationBatch,
+) ([]int64, error) {
 	neededBytes := units.Bytes(f.neededBytes.Load())
 	request := &wire.MatchSizesRequest{
 		ReceiptFileLimit: int64(min(neededBytes/units.MiB, initialReceiptFileCount) + neededBytes/bytesPerReceiptFile),
 	}
-	for _, t := range trials {
+	for _, t := range deduplicationBatches {
 		if t.getEntry().GetNeedMask()&(1<<destinationIndex) != 0 {
 			request.Sizes = append(request.Sizes, int64(t.getEntry().Size))
 		}
@@ -216,10 +220,10 @@ func (f *Finder) matchSizes(ctx context.Context, destinationIndex int, trials []
 	return f.Destinations[destinationIndex].MatchSizes(ctx, request)
 }
 
-func (f *Finder) admitSamples(batches pipeline.Stream[[]*trial]) pipeline.Stream[*trial] {
-	return func(ctx context.Context, emit func(*trial) error) error {
-		return batches(ctx, func(trials []*trial) error {
-			return pipeline.StreamSlice(trials)(ctx, func(t *trial) error {
+func (f *Finder) admitSamples(batches pipeline.Stream[[]*deduplicationBatch]) pipeline.Stream[*deduplicationBatch] {
+	return func(ctx context.Context, emit func(*deduplicationBatch) error) error {
+		return batches(ctx, func(deduplicationBatches []*deduplicationBatch) error {
+			return pipeline.StreamSlice(deduplicationBatches)(ctx, func(t *deduplicationBatch) error {
 				if err := f.entrySlots.Acquire(ctx, t.countSlots()); err != nil {
 					return err
 				}
@@ -232,7 +236,7 @@ func (f *Finder) admitSamples(batches pipeline.Stream[[]*trial]) pipeline.Stream
 	}
 }
 
-func (f *Finder) indexSubject(ctx context.Context, t *trial) {
+func (f *Finder) indexSubject(ctx context.Context, t *deduplicationBatch) {
 	entry := t.getEntry()
 	selected := &f.sizeBudget
 	if f.index.hasBaseName(entry.Key, entry.Size) {
@@ -241,7 +245,7 @@ func (f *Finder) indexSubject(ctx context.Context, t *trial) {
 	if entry.GetNeedMask() != 0 {
 		selected.addBytes(entry.Size)
 		f.hashBudget.addBytes(entry.Size)
-		if (t.sizeMask != 0 || f.index.hasSize(entry.Size)) && selected.openTrial(ctx, sampleCost) {
+		if (t.sizeMask != 0 || f.index.hasSize(entry.Size)) && selected.openAttempt(ctx, sampleCost) {
 			t.sampleBudget = selected
 			t.lookup = f.index.startLookup(entry.Key, entry.Size)
 		}
@@ -252,7 +256,7 @@ func (f *Finder) indexSubject(ctx context.Context, t *trial) {
 	}
 }
 
-func (f *Finder) matchSample(ctx context.Context, t *trial) (*trial, error) {
+func (f *Finder) matchSample(ctx context.Context, t *deduplicationBatch) (*deduplicationBatch, error) {
 	if t.sampleBudget == nil {
 		return t, nil
 	}
@@ -274,13 +278,15 @@ func (f *Finder) matchSample(ctx context.Context, t *trial) (*trial, error) {
 	})
 }
 
-func (f *Finder) admitHashes(trials pipeline.Stream[*trial]) pipeline.Stream[*trial] {
-	return func(ctx context.Context, emit func(*trial) error) error {
-		return trials(ctx, func(t *trial) error {
+func (f *Finder) admitHashes(
+	deduplicationBatches pipeline.Stream[*deduplicationBatch],
+) pipeline.Stream[*deduplicationBatch] {
+	return func(ctx context.Context, emit func(*deduplicationBatch) error) error {
+		return deduplicationBatches(ctx, func(t *deduplicationBatch) error {
 			if t.hasMatch() && f.admitHash(ctx, t) {
-				t.sampleBudget.closeTrial(matchCreditFactor * sampleCost)
+				t.sampleBudget.closeAttempt(matchCreditFactor * sampleCost)
 			} else if t.sampleBudget != nil {
-				t.sampleBudget.closeTrial(0)
+				t.sampleBudget.closeAttempt(0)
 			}
 			return emit(t)
 		})
@@ -288,7 +294,7 @@ func (f *Finder) admitHashes(trials pipeline.Stream[*trial]) pipeline.Stream[*tr
 }
 
 // admitHash counts the subject as reused until selectOrigins finds otherwise.
-func (f *Finder) admitHash(ctx context.Context, t *trial) bool {
+func (f *Finder) admitHash(ctx context.Context, t *deduplicationBatch) bool {
 	size := t.subject.Size
 	for _, other := range t.earlier {
 		if !other.state.isHashClaimed {
@@ -296,7 +302,7 @@ func (f *Finder) admitHash(ctx context.Context, t *trial) bool {
 		}
 	}
 	cost := float64(size) * hashCostPerByte
-	if !f.hasTime(f.hashedBytes+size, t.subject.Size) || !f.hashBudget.openTrial(ctx, cost) {
+	if !f.hasTime(f.hashedBytes+size, t.subject.Size) || !f.hashBudget.openAttempt(ctx, cost) {
 		return false
 	}
 	t.hashCost = cost
@@ -318,7 +324,7 @@ func (f *Finder) hasTime(hashedBytes, gainedBytes units.Bytes) bool {
 	return f.Terms.GetRelativeHashRate() == 0 || float64(hashedBytes) <= f.Terms.GetRelativeHashRate()*savedBytes
 }
 
-func (f *Finder) hashMatches(ctx context.Context, t *trial) (*trial, error) {
+func (f *Finder) hashMatches(ctx context.Context, t *deduplicationBatch) (*deduplicationBatch, error) {
 	if t.hashCost == 0 {
 		return t, nil
 	}
@@ -337,7 +343,7 @@ func (f *Finder) hashMatches(ctx context.Context, t *trial) (*trial, error) {
 	})
 }
 
-func (f *Finder) selectOrigins(t *trial) {
+func (f *Finder) selectOrigins(t *deduplicationBatch) {
 	entry := t.getEntry()
 	origins := make([]manifest.Origin, len(f.Destinations))
 	for index := range bitmask.IterateIndexes(entry.SelectMask(decision.Publishing | decision.Recording)) {
@@ -351,12 +357,12 @@ func (f *Finder) selectOrigins(t *trial) {
 	t.subject.state.origins = origins
 	if t.hashCost != 0 {
 		t.shareOrigins()
-		f.closeHashTrial(t)
+		f.closeHashAttempt(t)
 	}
 }
 
 // shareOrigins passes the subject's origins to the earlier objects with its content, which later lookups find.
-func (t *trial) shareOrigins() {
+func (t *deduplicationBatch) shareOrigins() {
 	for _, other := range t.earlier {
 		for index, origin := range t.subject.state.origins {
 			if other.state.checksum == t.subject.state.checksum && other.state.origins[index].Key == "" {
@@ -366,22 +372,22 @@ func (t *trial) shareOrigins() {
 	}
 }
 
-func (f *Finder) closeHashTrial(t *trial) {
+func (f *Finder) closeHashAttempt(t *deduplicationBatch) {
 	switch entry := t.getEntry(); {
 	case entry.Origins != nil:
-		f.hashBudget.closeTrial(matchCreditFactor * t.hashCost)
+		f.hashBudget.closeAttempt(matchCreditFactor * t.hashCost)
 	case f.mismatchCount < freeMismatchCount:
 		f.mismatchCount++
 		f.reusedBytes.Add(-int64(entry.Size))
-		f.hashBudget.closeTrial(t.hashCost)
+		f.hashBudget.closeAttempt(t.hashCost)
 	default:
 		f.reusedBytes.Add(-int64(entry.Size))
-		f.hashBudget.closeTrial(0)
+		f.hashBudget.closeAttempt(0)
 	}
 }
 
 // findOrigin returns a key that has the subject's checksum at a destination, or the zero value.
-func (t *trial) findOrigin(destinationIndex int) manifest.Origin {
+func (t *deduplicationBatch) findOrigin(destinationIndex int) manifest.Origin {
 	if t.hashCost == 0 || t.subject.state.checksum == (checksum.Digest{}) {
 		return manifest.Origin{}
 	}

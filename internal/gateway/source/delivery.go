@@ -44,9 +44,9 @@ type delivery struct {
 	onFailure func(mask uint32)
 	ended     chan struct{}
 
-	// loads has one element per transmission. A later one lacks the objects that changed in between,
+	// transmissions has one element per transmission. A later one lacks the objects that changed in between,
 	// and each destination may acknowledge any of them.
-	loads []load
+	transmissions []chunkContents
 
 	// pacer is nil unless the chunk is a paced pack. commitTime is the longest that a destination has reported.
 	pacer      *objectPacer
@@ -54,7 +54,7 @@ type delivery struct {
 	commitTime time.Duration
 }
 
-type load struct {
+type chunkContents struct {
 	id           chunk.ID
 	entryIndexes []int
 }
@@ -93,7 +93,7 @@ func (s *chunkSender) startDelivery(dispatchCtx context.Context, d *delivery) er
 
 func (d *delivery) loadChunk(ctx context.Context) (*buffer.Buffer, error) {
 	source := d.sender.source
-	if len(d.loads) == 0 {
+	if len(d.transmissions) == 0 {
 		source.loadingBytes.Add(int64(d.contentSize))
 		defer source.loadingBytes.Add(-int64(d.contentSize))
 	}
@@ -113,14 +113,14 @@ func (d *delivery) loadChunk(ctx context.Context) (*buffer.Buffer, error) {
 	}
 	body.Token = d.sender.token
 	sealed := builder.Seal(body)
-	if len(d.loads) == 0 {
+	if len(d.transmissions) == 0 {
 		source.payloadBytes.Add(int64(d.contentSize))
 		source.wireBytes.Add(int64(sealed.Frame.Len()))
 		if sealed.IsTranscoded {
 			source.transcodedBytes.Add(int64(d.contentSize))
 		}
 	}
-	d.loads = append(d.loads, load{sealed.ID, entryIndexes})
+	d.transmissions = append(d.transmissions, chunkContents{sealed.ID, entryIndexes})
 	return sealed.Frame, nil
 }
 
@@ -136,7 +136,7 @@ func (d *delivery) handleAcknowledgement(destinationIndex int, sealedReply []byt
 }
 
 func (d *delivery) applySealedReply(destinationIndex int, sealedReply []byte) (err error) {
-	for _, loaded := range slices.Backward(d.loads) {
+	for _, loaded := range slices.Backward(d.transmissions) {
 		var reply *wire.DestinationReply
 		if reply, err = d.sender.source.destinations[destinationIndex].openReply(loaded.id, sealedReply); err == nil {
 			if compressor := d.sender.source.compressor; compressor != nil && reply.GetIsTranscoderBacklogged() {

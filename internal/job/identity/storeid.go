@@ -95,8 +95,8 @@ func DescribeMismatch(url, address string) string {
 			"if the store was replaced on purpose, only resume the job", url, address)
 }
 
-// MarkDirectory holds, in a work store, a directory of spend marks for each job that may spend.
-const MarkDirectory = "marks"
+// LimitRecordDirectory holds, in a work store, a directory of spend limit records for each job that may spend.
+const LimitRecordDirectory = "marks"
 
 // MountDirectory holds, in a work store or a destination, a directory for each source directory that has used a mount.
 const MountDirectory = "mounts"

@@ -15,7 +15,7 @@ import (
 )
 
 func TestDeliveredReceiptsAreIteratedAcrossExcludedRanges(t *testing.T) {
-	stored := []Receipt{{Key: "a/1"}, {Key: "b/1"}, {Key: "b/2", State: StateForgotten}}
+	stored := []Receipt{{Key: "a/1"}, {Key: "b/1"}, {Key: "b/2", State: StateAbsent}}
 	for index := range 40_000 {
 		stored = append(stored, Receipt{Key: fmt.Sprintf("c/%05d", index)})
 	}

@@ -284,7 +284,7 @@ func (w *blockWriter) findCopies(ctx context.Context, originals []*tableFile) ([
 func (w *blockWriter) writeMergedFiles(ctx context.Context, isCopied map[string]bool) error {
 	receipts := func(ctx context.Context, emit func(locatedReceipt) error) error {
 		return w.table.mergeFiles(w.keys, checkConcurrency)(ctx, func(r locatedReceipt) error {
-			isAbsent := r.State == StateForgotten || r.State == StateConsumed
+			isAbsent := r.State == StateAbsent || r.State == StateConsumed
 			if isCopied[r.fileName] || isAbsent && r.JobID != w.jobID {
 				return nil
 			}

@@ -91,7 +91,7 @@ func TestRetiredRangesHoldNoDeliveredKey(t *testing.T) {
 		states := map[string]State{}
 		for jobOrdinal := range 12 {
 			id := newFileID(jobOrdinal, 0)
-			state := rapid.SampledFrom([]State{StateRemovedAtSource, StateDelivered, StateForgotten}).Draw(t, "state")
+			state := rapid.SampledFrom([]State{StateRemovedAtSource, StateDelivered, StateAbsent}).Draw(t, "state")
 			start := rapid.IntRange(0, keyCount).Draw(t, "start")
 			end := start + rapid.SampledFrom([]int{1, minRetiredCount, 2 * minRetiredCount}).Draw(t, "count")
 			writeKeyRange(t, destination, id, state, start, end, minRetiredCount/4)
@@ -116,7 +116,7 @@ func TestRetiredRangesHoldNoDeliveredKey(t *testing.T) {
 			delete(states, stored.Key)
 		}
 		for key, state := range states {
-			require.Equal(t, StateForgotten, state, key)
+			require.Equal(t, StateAbsent, state, key)
 		}
 	})
 	require.Positive(t, rangeCount)

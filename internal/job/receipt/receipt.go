@@ -47,8 +47,8 @@ const (
 	StateExcluded
 	// StateDeleted means that a job deleted the object, because its source no longer had it.
 	StateDeleted
-	// StateForgotten means that neither side has the object, or that it is a withdrawn sentinel.
-	StateForgotten
+	// StateAbsent means that neither side has the object, or that it is a withdrawn sentinel.
+	StateAbsent
 	// StateConsumed means that neither side has an object that was delivered once. Compaction keeps this tombstone,
 	// because the source may have the object again.
 	StateConsumed
@@ -56,7 +56,7 @@ const (
 
 // IsTombstone reports whether a receipt in this state describes no object, and supersedes the older ones of its key.
 func (s State) IsTombstone() bool {
-	return s == StateDeleted || s == StateForgotten || s == StateConsumed
+	return s == StateDeleted || s == StateAbsent || s == StateConsumed
 }
 
 // Flags describes how an object was delivered.

@@ -23,7 +23,7 @@ func (d *driver) callStorage(ctx context.Context, method, path string, input any
 	return api.CallJSON(ctx, method, endpoint+"/storage/v1/b"+path, input, nil)
 }
 
-// CreateBucket turns soft delete off, which would bill each replaced spend mark for a week.
+// CreateBucket turns soft delete off, which would bill each replaced spend limit record for a week.
 func (d *driver) CreateBucket(ctx context.Context, region, name string) error {
 	return cloud.IgnoreStatus(d.callStorage(ctx, http.MethodPost, "?project="+d.project, cloud.Object{
 		"name": name, "location": region, "labels": cloud.Object{cloud.ClusterTag: d.clusterID},

@@ -70,7 +70,7 @@ func (g *generator) addGroup() {
 		}
 		lastRoot := words[len(words)-1]
 		for _, flag := range g.flags {
-			// A job for the root that excludes run3 would cede it, instead of waiting.
+			// A job for the root that excludes run3 would delegate it, instead of waiting.
 			if !strings.HasPrefix(flag, "--rule=+") {
 				words = append(words, strings.ReplaceAll(flag, "DESTINATION", lastRoot))
 			}

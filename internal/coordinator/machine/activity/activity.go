@@ -13,22 +13,22 @@ import (
 )
 
 const (
-	// Interval separates two readings.
+	// Interval separates two samples.
 	Interval = time.Second
 	// IntervalCount is the number of intervals over which rates are averaged.
 	IntervalCount    = 5
 	maxHistoryLength = 120
 )
 
-// Meter averages a job's rates over its latest readings. The zero value is ready for use.
+// Meter averages a job's rates over its latest samples. The zero value is ready for use.
 type Meter struct {
 	// deliveredBytes is cumulative over the leadership term.
 	deliveredBytes map[profile.LinkKey]units.Bytes
-	// readings is oldest first.
-	readings []reading
+	// samples is oldest first.
+	samples []progressSample
 }
 
-type reading struct {
+type progressSample struct {
 	*hopcopyv1.HistorySample
 	deliveredBytes map[profile.LinkKey]units.Bytes
 	destinations   []*hopcopyv1.DestinationProgress
@@ -47,22 +47,22 @@ func (m *Meter) AddReport(region string, previous, current *wire.Report) {
 	}
 }
 
-func (m *Meter) getSpan() (first, last reading, duration time.Duration) {
-	if len(m.readings) > 0 {
-		first = m.readings[0]
-		last = m.readings[len(m.readings)-1]
+func (m *Meter) getSpan() (first, last progressSample, duration time.Duration) {
+	if len(m.samples) > 0 {
+		first = m.samples[0]
+		last = m.samples[len(m.samples)-1]
 	}
 	return first, last, units.ConvertSeconds(last.GetElapsedSeconds() - first.GetElapsedSeconds())
 }
 
-// IsDue reports whether a job that has run for elapsedSeconds needs another reading.
+// IsDue reports whether a job that has run for elapsedSeconds needs another sample.
 func (m *Meter) IsDue(elapsedSeconds float64) bool {
 	_, last, _ := m.getSpan()
 	return last.HistorySample == nil || elapsedSeconds-last.ElapsedSeconds >= Interval.Seconds()
 }
 
-// AddReading takes a reading of view, which is planned at plannedRate, and returns it.
-func (m *Meter) AddReading(view *hopcopyv1.Job, plannedRate units.Gbps) *hopcopyv1.HistorySample {
+// AddSample takes a sample of view, which is planned at plannedRate, and returns it.
+func (m *Meter) AddSample(view *hopcopyv1.Job, plannedRate units.Gbps) *hopcopyv1.HistorySample {
 	sample := &hopcopyv1.HistorySample{
 		ElapsedSeconds: view.ElapsedSeconds, PlannedGbps: float64(plannedRate), SpentNanodollars: view.SpentNanodollars,
 		CommittedNanodollars: view.CommittedNanodollars, MaxCostNanodollars: view.MaxCostNanodollars,
@@ -79,10 +79,10 @@ func (m *Meter) AddReading(view *hopcopyv1.Job, plannedRate units.Gbps) *hopcopy
 		sample.RemainingBytes = min(sample.RemainingBytes, last.RemainingBytes)
 	}
 	if sample.RemainingBytes > last.GetRemainingBytes() {
-		m.readings = nil // Listing has added bytes, so earlier readings are not comparable.
+		m.samples = nil // Listing has added bytes, so earlier samples are not comparable.
 	}
-	m.readings = append(m.readings, reading{sample, maps.Clone(m.deliveredBytes), view.Destinations, slowestIndex})
-	m.readings = m.readings[max(len(m.readings)-IntervalCount-1, 0):]
+	m.samples = append(m.samples, progressSample{sample, maps.Clone(m.deliveredBytes), view.Destinations, slowestIndex})
+	m.samples = m.samples[max(len(m.samples)-IntervalCount-1, 0):]
 	return sample
 }
 
@@ -105,8 +105,8 @@ func (m *Meter) computeDestinationRate(index int) units.Gbps {
 		return 0
 	}
 	var increase int64
-	for i, later := range m.readings[1:] {
-		increase += max(later.destinations[index].BytesDelivered-m.readings[i].destinations[index].BytesDelivered, 0)
+	for i, later := range m.samples[1:] {
+		increase += max(later.destinations[index].BytesDelivered-m.samples[i].destinations[index].BytesDelivered, 0)
 	}
 	return units.ComputeRate(units.Bytes(increase), duration)
 }

@@ -11,7 +11,7 @@ import (
 func TestCanceledTasksDoNotHideTheRateOfADestination(t *testing.T) {
 	var meter Meter
 	for second, deliveredBytes := range []int64{4e9, 5e9, 6e9, 7e9, 2e9, 3e9} {
-		meter.AddReading(&hopcopyv1.Job{
+		meter.AddSample(&hopcopyv1.Job{
 			ElapsedSeconds: float64(second), BytesTotal: 1e11,
 			Destinations: []*hopcopyv1.DestinationProgress{{BytesDelivered: deliveredBytes}},
 		}, 8)

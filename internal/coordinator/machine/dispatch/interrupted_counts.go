@@ -45,8 +45,8 @@ func applyRecount(pass *wire.PassProgress, task *wire.FinishTask, result *wire.T
 	}
 }
 
-// findRestoredPass returns the number of the reported pass if a destination's counts stem from a mark, and otherwise 0.
-// Only such a pass has counts without those of its listing.
+// findRestoredPass returns the number of the reported pass if a destination's counts stem from a limit record, and
+// otherwise 0. Only such a pass has counts without those of its listing.
 func findRestoredPass(record *wire.JobRecord, progress *wire.ProgressRecord, destinationIndex int) uint32 {
 	totals := GetElement(progress.PreviousPass.GetDestinations(), destinationIndex)
 	if record.IsListingSealed || totals.GetCounts() == nil || totals.GetListedCounts() != nil {
@@ -55,27 +55,27 @@ func findRestoredPass(record *wire.JobRecord, progress *wire.ProgressRecord, des
 	return progress.PreviousPass.Number
 }
 
-// raiseRestoredCounts raises each count of a mark to the number of receipts that a cleanup has found for its pass.
-// Both are lower bounds, and the receipts are exact for a job's first pass.
+// raiseRestoredCounts raises each count of a limit record to the number of receipts that a cleanup has found for its
+// pass. Both are lower bounds, and the receipts are exact for a job's first pass.
 func raiseRestoredCounts(restored *wire.PassProgress, task *wire.FinishTask, result *wire.TaskResult) {
 	if restored == nil || task.GetRecountedPass() == 0 || len(result.Counts) != 1 {
 		return
 	}
 	totals := restored.Destinations[task.DestinationIndex]
-	marked, found := totals.Counts, result.Counts[0]
-	raised := marked.ApplyResults(&hopcopyv1.ObjectCounts{
-		Copied:   max(found.GetCopied()-marked.GetCopied(), 0),
-		Reused:   max(found.GetReused()-marked.GetReused(), 0),
-		Adopted:  max(found.GetAdopted()-marked.GetAdopted(), 0),
-		Deleted:  max(found.GetDeleted()-marked.GetDeleted(), 0),
-		Replaced: max(found.GetReplaced()-marked.GetReplaced(), 0),
+	recorded, found := totals.Counts, result.Counts[0]
+	raised := recorded.ApplyResults(&hopcopyv1.ObjectCounts{
+		Copied:   max(found.GetCopied()-recorded.GetCopied(), 0),
+		Reused:   max(found.GetReused()-recorded.GetReused(), 0),
+		Adopted:  max(found.GetAdopted()-recorded.GetAdopted(), 0),
+		Deleted:  max(found.GetDeleted()-recorded.GetDeleted(), 0),
+		Replaced: max(found.GetReplaced()-recorded.GetReplaced(), 0),
 
-		DeletedExcluded: max(found.GetDeletedExcluded()-marked.GetDeletedExcluded(), 0),
+		DeletedExcluded: max(found.GetDeletedExcluded()-recorded.GetDeletedExcluded(), 0),
 
-		BytesCopied: max(found.GetBytesCopied()-marked.GetBytesCopied(), 0),
-		BytesReused: max(found.GetBytesReused()-marked.GetBytesReused(), 0),
-		// The mark's sum includes the unchanged objects, which have no receipt of this pass.
-		BytesInPlace: max(found.GetBytesInPlace()-marked.GetBytesInPlace(), 0),
+		BytesCopied: max(found.GetBytesCopied()-recorded.GetBytesCopied(), 0),
+		BytesReused: max(found.GetBytesReused()-recorded.GetBytesReused(), 0),
+		// The limit record's sum includes the unchanged objects, which have no receipt of this pass.
+		BytesInPlace: max(found.GetBytesInPlace()-recorded.GetBytesInPlace(), 0),
 	})
 	if raised.Pending >= 0 && raised.RemovedAtSource >= 0 && raised.Excluded >= 0 {
 		totals.Counts = raised

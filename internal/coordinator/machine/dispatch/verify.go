@@ -43,12 +43,12 @@ func ApplyVerifyProgress(d *Dispatcher, task *wire.Task, result *wire.TaskResult
 	return err
 }
 
-// RestoreVerification continues, in a new pass, from the checkpoint of a mark, which may be nil.
-func RestoreVerification(d *Dispatcher, marked *wire.VerifyScan) {
-	if marked == nil {
+// RestoreVerification continues, in a new pass, from the checkpoint of a limit record, which may be nil.
+func RestoreVerification(d *Dispatcher, recorded *wire.VerifyScan) {
+	if recorded == nil {
 		return
 	}
-	restored := proto.CloneOf(marked)
+	restored := proto.CloneOf(recorded)
 	for _, shard := range restored.GetScan().GetShards().GetShards() {
 		shard.TaskId = 0
 	}

@@ -81,7 +81,7 @@ func (c *congestion) applyWindow(o *Observation, w *timeWindow, endpointRegions 
 	// A plan that is scaled too far loads no link, so nothing would raise the scale again.
 	if c.isLoaded || c.deliveredShare >= 1 || c.scale == 1 {
 		c.lastEvidence = o.Now
-	} else if o.Now.Sub(c.lastEvidence) > max(o.Timers.Persistence, maxRampDuration) {
+	} else if o.Now.Sub(c.lastEvidence) > max(o.Timers.FleetChangeDelay, maxRampDuration) {
 		c.scale = 1
 	}
 	if !c.isActive() {

@@ -124,7 +124,7 @@ func (e *endpoints) extendShortfall(o *Observation, w *timeWindow, rate units.Gb
 	}
 	current.Rate = rate
 	e.shortfall = &current
-	if o.Now.Sub(e.shortfallStart) >= o.Timers.Persistence && slices.Min(e.recentRates) > 0 {
+	if o.Now.Sub(e.shortfallStart) >= o.Timers.FleetChangeDelay && slices.Min(e.recentRates) > 0 {
 		limit := current
 		limit.Scope = inferScope(e.limit, limit)
 		// A job that reaches a fixed share of any plan, as with work for only some VMs, would lower the limit for ever.

@@ -20,7 +20,7 @@ func TestWorkForOneOfThreeSourceVMsDoesNotKeepLoweringThePlan(t *testing.T) {
 			w := &timeWindow{regions: map[string]regionSample{
 				"source": {vmCount: 3, payloadRate: o.PlannedThroughput / 3, storeWait: test.storeWait}, "east": {vmCount: 1},
 			}}
-			for range 4 * (rateWindowCount + o.Timers.Persistence/WindowDuration) {
+			for range 4 * (rateWindowCount + o.Timers.FleetChangeDelay/WindowDuration) {
 				o.Now = o.Now.Add(WindowDuration)
 				e.applyWindow(&o, w, false)
 			}

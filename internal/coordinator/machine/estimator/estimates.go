@@ -174,8 +174,8 @@ func (s *Estimates) ComputeDrift(earlier *Estimates, getWeight func(profile.Link
 	return drift
 }
 
-// BuildEstimates returns a snapshot in which outages of at least persistence are persistent.
-func BuildEstimates(e *Estimator, now time.Time, persistence time.Duration) *Estimates {
+// BuildEstimates returns a snapshot in which outages of at least fleetChangeDelay are persistent.
+func BuildEstimates(e *Estimator, now time.Time, fleetChangeDelay time.Duration) *Estimates {
 	s := &Estimates{
 		scale:      units.Gbps(e.congestion.scale),
 		network:    e.network,
@@ -206,7 +206,7 @@ func BuildEstimates(e *Estimator, now time.Time, persistence time.Duration) *Est
 		}
 	}
 	s.Present = s.addOutages(e, now, 0)
-	s.Persistent = s.addOutages(e, now, persistence)
+	s.Persistent = s.addOutages(e, now, fleetChangeDelay)
 	for key, l := range e.links {
 		if rate := s.Present.Links[key] * slowLinkLoad; l.slowdown != nil && rate > 0 {
 			s.Present.Links[key] = rate

@@ -56,13 +56,13 @@ type Event struct {
 	Kind, Message string
 }
 
-// Findings is what one window revealed.
-type Findings struct {
+// EstimateChanges is what one window revealed.
+type EstimateChanges struct {
 	Events     []Event
 	Stragglers []Straggler
 }
 
-func (f *Findings) addEvent(kind, format string, arguments ...any) {
+func (f *EstimateChanges) addEvent(kind, format string, arguments ...any) {
 	f.Events = append(f.Events, Event{Kind: kind, Message: fmt.Sprintf(format, arguments...)})
 }
 
@@ -112,7 +112,7 @@ func (e *Estimator) getPort(id Port) *port {
 }
 
 // Observe ends a window and updates all estimates.
-func (e *Estimator) Observe(o *Observation) (findings Findings) {
+func (e *Estimator) Observe(o *Observation) (changes EstimateChanges) {
 	w := e.sampler.closeWindow(o, e.network)
 	deliveredShare, shortLinkCount := compareWithPlan(o, w)
 	if deliveredShare >= stalledShare || shortLinkCount < 2 {
@@ -128,35 +128,35 @@ func (e *Estimator) Observe(o *Observation) (findings Findings) {
 			l.loadedWindowCount = 0
 		}
 		e.reachability.unconfirmed = nil
-		return findings
+		return changes
 	}
 	cut, healed := e.reachability.applyWindow(o, w)
 	for _, key := range cut {
 		e.getLink(key).slowdown = nil
-		findings.addEvent("link_unreachable", "link %v is unreachable", key)
+		changes.addEvent("link_unreachable", "link %v is unreachable", key)
 	}
 	for _, key := range healed {
 		if l := e.links[key]; l != nil && l.recoveryRate > 0 {
-			findings.addEvent("link_retried", "testing whether link %v is still slow", key)
+			changes.addEvent("link_retried", "testing whether link %v is still slow", key)
 		} else {
-			findings.addEvent("link_recovered", "link %v is used again", key)
+			changes.addEvent("link_recovered", "link %v is used again", key)
 		}
 	}
 	if e.congestion.applyWindow(o, w, e.endpoints.regions) {
-		findings.addEvent("vms_saturated", "the VMs carry only %.0f%% of the profile's rates", 100*e.congestion.scale)
+		changes.addEvent("vms_saturated", "the VMs carry only %.0f%% of the profile's rates", 100*e.congestion.scale)
 	}
 	ports := e.observePorts(o, w)
-	e.observeLinks(o, w, ports, &findings)
+	e.observeLinks(o, w, ports, &changes)
 	if !e.congestion.isActive() {
-		e.advanceTrials(o, w, ports, &findings)
+		e.advanceTrials(o, w, ports, &changes)
 	}
 	e.endpoints.applyWindow(o, w, shortLinkCount > 0 || e.congestion.isActive() && e.congestion.isLoaded)
 	// Heartbeats and handshakes would dominate while few chunks flow.
 	if deliveredShare >= outageShare {
 		e.overhead.applyWindow(w)
 	}
-	findings.Stragglers = e.stragglers.applyWindow(o, w, e.congestion.isActive())
-	return findings
+	changes.Stragglers = e.stragglers.applyWindow(o, w, e.congestion.isActive())
+	return changes
 }
 
 // compareWithPlan returns the part of the planned rates that was delivered, and the number of links that fell short.
@@ -176,8 +176,8 @@ func compareWithPlan(o *Observation, w *timeWindow) (deliveredShare float64, sho
 	return float64(delivered / planned), shortLinkCount
 }
 
-func (e *Estimator) observePorts(o *Observation, w *timeWindow) map[Port]portEvidence {
-	ports := map[Port]portEvidence{}
+func (e *Estimator) observePorts(o *Observation, w *timeWindow) map[Port]portCounters {
+	ports := map[Port]portCounters{}
 	for _, key := range sortLinks(o.PlannedRates) {
 		rate := w.links[key].rate
 		isLimit := w.isSettled(key) && w.computeLimitedShare(key) >= saturatedShare
@@ -200,7 +200,7 @@ func (e *Estimator) observePorts(o *Observation, w *timeWindow) map[Port]portEvi
 		}
 	}
 	for id, p := range e.ports {
-		if _, isUsed := ports[id]; !isUsed && p.hasOutage(o.Now, 2*o.Timers.Persistence+minOutageMemory) {
+		if _, isUsed := ports[id]; !isUsed && p.hasOutage(o.Now, 2*o.Timers.FleetChangeDelay+minOutageMemory) {
 			delete(e.ports, id)
 		} else if !isUsed {
 			p.recordIdleWindow()
@@ -209,7 +209,7 @@ func (e *Estimator) observePorts(o *Observation, w *timeWindow) map[Port]portEvi
 	return ports
 }
 
-func (e *Estimator) observeLinks(o *Observation, w *timeWindow, ports map[Port]portEvidence, findings *Findings) {
+func (e *Estimator) observeLinks(o *Observation, w *timeWindow, ports map[Port]portCounters, changes *EstimateChanges) {
 	for key := range o.PlannedRates {
 		e.getLink(key)
 	}
@@ -242,23 +242,23 @@ func (e *Estimator) observeLinks(o *Observation, w *timeWindow, ports map[Port]p
 		if l.slowdown != nil && l.slowdown.hasExpired(o.Now, minOutageMemory) {
 			l.slowdown = nil
 		}
-		reportSlowdown(key, l, wasSlow, units.Gbps(e.congestion.scale), findings)
+		reportSlowdown(key, l, wasSlow, units.Gbps(e.congestion.scale), changes)
 	}
 }
 
 // reportSlowdown adds the event for a slowdown that has begun, is being tested or has proved to be over.
-func reportSlowdown(key profile.LinkKey, l *link, wasSlow bool, scale units.Gbps, findings *Findings) {
+func reportSlowdown(key profile.LinkKey, l *link, wasSlow bool, scale units.Gbps, changes *EstimateChanges) {
 	switch isSlow := l.slowdown != nil; {
 	case isSlow && !wasSlow:
 		// The counters of a slow link equal those of slow senders.
-		findings.addEvent("link_slow", "link %v delivers only %v per VM; the link is slow, or its senders in %s are",
+		changes.addEvent("link_slow", "link %v delivers only %v per VM; the link is slow, or its senders in %s are",
 			key, scale*l.slowdown.rate, key.Src)
 	case isSlow || l.recoveryRate == 0:
 	case l.fastWindowCount >= recoveryWindowCount:
 		l.recoveryRate = 0
-		findings.addEvent("link_recovered", "link %v is used again", key)
+		changes.addEvent("link_recovered", "link %v is used again", key)
 	case wasSlow:
-		findings.addEvent("link_retried", "testing whether link %v is still slow", key)
+		changes.addEvent("link_retried", "testing whether link %v is still slow", key)
 	}
 }
 
@@ -271,7 +271,7 @@ func (e *Estimator) sharesRouteWithOutage(key profile.LinkKey, routes [][]profil
 
 // hasFullPort reports whether either port of a link carries at least the result of computeThreshold per VM.
 func (e *Estimator) hasFullPort(
-	key profile.LinkKey, w *timeWindow, ports map[Port]portEvidence, computeThreshold func(*port) units.Gbps,
+	key profile.LinkKey, w *timeWindow, ports map[Port]portCounters, computeThreshold func(*port) units.Gbps,
 ) bool {
 	for _, id := range ListPorts(key) {
 		if ports[id].rate >= computeThreshold(e.getPort(id))*units.Gbps(w.regions[id.Region].vmCount) {

@@ -95,7 +95,7 @@ func addTraffic(previous *wire.LinkReport, region string, sample traffic) *wire.
 }
 
 func (f *fixture) buildEstimates() *Estimates {
-	return BuildEstimates(f.Estimator, f.observation.Now, f.observation.Timers.Persistence)
+	return BuildEstimates(f.Estimator, f.observation.Now, f.observation.Timers.FleetChangeDelay)
 }
 
 func TestOnlyTheLinkThatWasTheLimitIsLowered(t *testing.T) {
@@ -120,7 +120,7 @@ func TestOutageLeavesTheEstimateAndBecomesPersistentLate(t *testing.T) {
 	assert.InEpsilon(t, 0.2*slowLinkLoad, float64(estimates.Present.Links[firstHop]), 0.01)
 	assert.InEpsilon(t, 4, float64(estimates.Persistent.Links[firstHop]), 0.01)
 
-	f.runWindows(int(f.observation.Timers.Persistence/WindowDuration), traffic{rate: 0.2, isLimited: true},
+	f.runWindows(int(f.observation.Timers.FleetChangeDelay/WindowDuration), traffic{rate: 0.2, isLimited: true},
 		traffic{rate: 0.2})
 	assert.InEpsilon(t, 0.2, float64(f.buildEstimates().Persistent.Links[firstHop]), 0.01)
 
@@ -319,7 +319,7 @@ func TestSendersThatLackCPUTimeLowerNeitherTheirLinkNorAnEndpoint(t *testing.T) 
 	f := newFixture()
 	f.observation.PlannedThroughput = profileRate
 	for _, isLimited := range []bool{true, false} {
-		f.runWindows(2*int(f.observation.Timers.Persistence/WindowDuration), traffic{rate: 2.5, isLimited: isLimited},
+		f.runWindows(2*int(f.observation.Timers.FleetChangeDelay/WindowDuration), traffic{rate: 2.5, isLimited: isLimited},
 			traffic{rate: 2.5, isLimited: isLimited, isCPUBound: true})
 		assert.InEpsilon(t, 4, float64(f.EstimateLinkRate(secondHop)), 0.01)
 		assert.Nil(t, f.buildEstimates().FaultFree.Endpoint)

@@ -175,9 +175,9 @@ func (l *link) recordHealth() {
 
 // isPersistentlySlow reports whether the slowdown may change the fleet.
 // A link that was never healthy is more likely wrong in the profile than in a fault.
-func (l *link) isPersistentlySlow(now time.Time, persistence time.Duration) bool {
+func (l *link) isPersistentlySlow(now time.Time, fleetChangeDelay time.Duration) bool {
 	if !l.wasHealthy {
-		persistence /= unprovenDivisor
+		fleetChangeDelay /= unprovenDivisor
 	}
-	return l.slowdown != nil && now.Sub(l.slowdown.start) >= persistence
+	return l.slowdown != nil && now.Sub(l.slowdown.start) >= fleetChangeDelay
 }

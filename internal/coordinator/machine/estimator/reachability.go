@@ -77,7 +77,7 @@ func (r *reachability) applyWindow(o *Observation, w *timeWindow) (cut, healed [
 	recovered := r.findRecoveredRegions(o.Now)
 	for _, key := range sortLinks(r.cuts) {
 		isObsolete := (recovered[key.Src] || recovered[key.Dst]) && !w.isObservable(key)
-		if r.confirmed[key] || isObsolete || r.cuts[key].hasExpired(o.Now, minOutageMemory+o.Timers.Persistence) {
+		if r.confirmed[key] || isObsolete || r.cuts[key].hasExpired(o.Now, minOutageMemory+o.Timers.FleetChangeDelay) {
 			delete(r.cuts, key)
 			healed = append(healed, key)
 		}

@@ -71,7 +71,7 @@ func (t *ingressTrial) applyWindow(o *Observation, e trialEvidence) {
 		t.initialRate, t.initialSenderRate, t.initialVMCount = rate, senderRate, e.vmCount
 		expectedRate := e.profileRate * units.Gbps(e.vmCount)
 		t.trialVMCount = int(min(math.Ceil(float64(e.vmCount)*float64(expectedRate/rate)), math.MaxInt32))
-		t.deadline = o.Now.Add(o.Timers.Persistence + o.Timers.Handshake + time.Duration(t.windowCount)*WindowDuration)
+		t.deadline = o.Now.Add(o.Timers.FleetChangeDelay + o.Timers.Handshake + time.Duration(t.windowCount)*WindowDuration)
 	case rate > significantGain*t.initialRate && e.vmCount > t.initialVMCount &&
 		senderRate > significantGain*t.initialSenderRate:
 		t.outcome = trialFoundSlowVMs
@@ -85,8 +85,15 @@ func (t *ingressTrial) applyWindow(o *Observation, e trialEvidence) {
 }
 
 // advanceTrials starts a trial at each destination whose links are all persistently slow, and evaluates it.
-func (e *Estimator) advanceTrials(o *Observation, w *timeWindow, ports map[Port]portEvidence, findings *Findings) {
-	isHealthy := func(key profile.LinkKey) bool { return !e.links[key].isPersistentlySlow(o.Now, o.Timers.Persistence) }
+func (e *Estimator) advanceTrials(
+	o *Observation,
+	w *timeWindow,
+	ports map[Port]portCounters,
+	changes *EstimateChanges,
+) {
+	isHealthy := func(key profile.LinkKey) bool {
+		return !e.links[key].isPersistentlySlow(o.Now, o.Timers.FleetChangeDelay)
+	}
 	for _, region := range e.endpoints.regions[1:] {
 		id := Port{Region: region, IsIngress: true}
 		p := e.getPort(id)
@@ -95,7 +102,7 @@ func (e *Estimator) advanceTrials(o *Observation, w *timeWindow, ports map[Port]
 		for _, key := range links {
 			evidence.senderCount += w.regions[key.Src].vmCount
 		}
-		isSlow := p.hasOutage(o.Now, o.Timers.Persistence/unprovenDivisor) || !slices.ContainsFunc(links, isHealthy)
+		isSlow := p.hasOutage(o.Now, o.Timers.FleetChangeDelay/unprovenDivisor) || !slices.ContainsFunc(links, isHealthy)
 		if e.trials[region] == nil && evidence.vmCount > 0 && evidence.rate > 0 && isSlow {
 			e.trials[region] = &ingressTrial{links: links}
 		}
@@ -112,7 +119,7 @@ func (e *Estimator) advanceTrials(o *Observation, w *timeWindow, ports map[Port]
 			delete(e.trials, region)
 		case trial.outcome == trialFoundSlowVMs:
 			e.attributeToReceivers(id, trial.initialRate/units.Gbps(trial.initialVMCount))
-			findings.addEvent("vm_slow", "each VM in %s receives only %v", region, p.rate)
+			changes.addEvent("vm_slow", "each VM in %s receives only %v", region, p.rate)
 		}
 	}
 }

@@ -33,8 +33,8 @@ func ListPorts(key profile.LinkKey) [2]Port {
 	return [2]Port{{Region: key.Src}, {Region: key.Dst, IsIngress: true}}
 }
 
-// portEvidence sums one window over the planned links of a port.
-type portEvidence struct {
+// portCounters sums one window over the planned links of a port.
+type portCounters struct {
 	links []profile.LinkKey
 	rate  units.Gbps
 	// shortLinkCount counts the links that were saturated far below their plans.
@@ -63,7 +63,7 @@ func (p *port) computePeakThreshold() units.Gbps {
 }
 
 // applyEvidence applies what this window and the previous one agree on.
-func (p *port) applyEvidence(now time.Time, e portEvidence, vmCount int) {
+func (p *port) applyEvidence(now time.Time, e portCounters, vmCount int) {
 	rate := e.rate / units.Gbps(vmCount)
 	isShort := len(e.links) > 1 && e.shortLinkCount == len(e.links) && rate > 0
 	switch {

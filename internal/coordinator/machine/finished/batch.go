@@ -22,7 +22,7 @@ import (
 const (
 	// detailRetention is how long a finished job keeps its work files, events and history.
 	detailRetention = 30 * 24 * time.Hour
-	// SummaryRetention is how long it keeps its summary, its bill and its spend mark: at least 13 months.
+	// SummaryRetention is how long it keeps its summary, its bill and its spend limit record: at least 13 months.
 	SummaryRetention = 397 * 24 * time.Hour
 )
 

@@ -22,9 +22,9 @@ const (
 // fixture is a fleet in one region, and its owner.
 type fixture struct {
 	*Fleet
-	scaler *Scaler
-	goal   Goal
-	ledger *ledger.Ledger
+	scaler      *Scaler
+	targetFleet TargetFleet
+	ledger      *ledger.Ledger
 	// calls holds the owner's calls about lost gateways, in order.
 	calls []string
 }
@@ -45,7 +45,7 @@ func newFixture(quota int) *fixture {
 	f.Fleet = New(network, policy.NewClock(time.Unix(1e9, 0)),
 		new(policy.DeriveTimers(policy.TimeScales{Boot: bootTime})), f)
 	f.scaler = NewScaler(f.Fleet)
-	f.goal = Goal{
+	f.targetFleet = TargetFleet{
 		Targets: map[string]int{region: 2}, CountAvailable: func(string) int { return quota }, IsCopying: true,
 		IsAccountFull: func(string) bool { return false }, IsRelay: func(string) bool { return false },
 	}
@@ -54,7 +54,7 @@ func newFixture(quota int) *fixture {
 	return f
 }
 
-// runFor starts the gateways that the scaler orders, while only reporters report.
+// runFor starts the gateways that the scaler requests, while only reporters report.
 func (f *fixture) runFor(duration time.Duration, reporters ...*Gateway) {
 	const step = 250 * time.Millisecond
 	for range duration / step {
@@ -64,8 +64,8 @@ func (f *fixture) runFor(duration time.Duration, reporters ...*Gateway) {
 			g.ApplyReport(&wire.Report{})
 		}
 		ApplyTimeouts(f.Fleet)
-		orders := f.scaler.Reconcile(f.goal)
-		for range len(orders.First) + len(orders.Further) {
+		launchRequests := f.scaler.Reconcile(f.targetFleet)
+		for range len(launchRequests.First) + len(launchRequests.Further) {
 			account, _ := f.ledger.OpenAccount(profile.Region{}, f.clock.Now(), time.Hour, ledger.Allowances{})
 			peer := &wire.Peer{Id: fmt.Sprint(len(f.Gateways())), Region: region}
 			g := f.StartGateway(&wire.GatewayRecord{Peer: peer, Account: account.Record(), Counters: &wire.Report{}}, account,
@@ -136,7 +136,7 @@ func TestLostGatewayOccupiesAProvidersQuotaButNoPoolHost(t *testing.T) {
 func TestOverdueVMGetsACompetitorAndMayStillWin(t *testing.T) {
 	f := newFixture(4)
 	gateways := f.Gateways()
-	f.goal.Targets = map[string]int{region: 3}
+	f.targetFleet.Targets = map[string]int{region: 3}
 	f.runFor(policy.ComputeBootTimeout(bootTime)+time.Second, gateways...)
 	assert.Equal(t, []State{Active, Active, Overdue, Booting}, f.listStates())
 	f.runFor(time.Second, f.Gateways()[:3]...)
@@ -145,11 +145,11 @@ func TestOverdueVMGetsACompetitorAndMayStillWin(t *testing.T) {
 
 func TestSurplusIsKeptWhileRoutesUseIt(t *testing.T) {
 	f := newFixture(2)
-	f.goal.Targets = map[string]int{region: 1}
-	f.goal.InUse = map[string]int{region: 2}
+	f.targetFleet.Targets = map[string]int{region: 1}
+	f.targetFleet.InUse = map[string]int{region: 2}
 	f.runFor(10*time.Second, f.Gateways()...)
 	assert.Equal(t, []State{Active, Active}, f.listStates())
-	f.goal.InUse = nil
+	f.targetFleet.InUse = nil
 	f.runFor(surplusDelay+500*time.Millisecond, f.Gateways()...)
 	assert.Equal(t, []State{Active, Draining}, f.listStates())
 }

@@ -54,9 +54,9 @@ var storedStatuses = [...]wire.GatewayStatus{
 	Releasing: wire.GatewayStatus_GATEWAY_STATUS_RELEASING,
 }
 
-// UnmarkedCharge is a charge for a silent gateway that no spend mark records yet. A rollback would undo it if the
-// gateway then confirmed the older records.
-type UnmarkedCharge struct {
+// UnrecordedCharge is a charge for a silent gateway that no spend limit record records yet. A rollback would undo it if
+// the gateway then confirmed the older records.
+type UnrecordedCharge struct {
 	// Amount is the part that the reported spend can omit.
 	Amount units.Money
 	// IsReported means that the reported spend must include the rest, because an earlier leader may have reported it.
@@ -70,10 +70,10 @@ type Gateway struct {
 	Record  *wire.GatewayRecord
 	Account *ledger.Account
 	Stream  Stream
-	// BootMarkSequence is that of the job's last spend mark at the first report, or zero. It is not stored.
-	BootMarkSequence uint64
-	// UnmarkedCharge is nil if there is none. It is not stored.
-	UnmarkedCharge *UnmarkedCharge
+	// BootLimitRecordSequence is that of the job's last spend limit record at the first report, or zero. It is not stored.
+	BootLimitRecordSequence uint64
+	// UnrecordedCharge is nil if there is none. It is not stored.
+	UnrecordedCharge *UnrecordedCharge
 	// UnexplainedSpend is what a relay has reported beyond the price of its billed bytes. It is not stored.
 	UnexplainedSpend units.Money
 	// MaxUnfailedRequestCount is the most store requests, less the failed ones, that it has reported. It is not stored.
@@ -177,7 +177,7 @@ func (g *Gateway) ApplyReport(report *wire.Report) (previous *wire.Report) {
 	g.lastReport = now
 	g.recordMessage()
 	g.isUnverified = false
-	g.UnmarkedCharge = nil // It gets this term's topology, and then confirms no older records.
+	g.UnrecordedCharge = nil // It gets this term's topology, and then confirms no older records.
 	if report.HasAssignment {
 		g.Stream.unconfirmedFilterBytes = 0
 	}
@@ -302,10 +302,10 @@ func (g *Gateway) release() {
 	}
 	f.owner.AbandonTasks(g)
 	if forfeit := g.Account.ForfeitGrant(); wasUnverified {
-		g.UnmarkedCharge = &UnmarkedCharge{IsReported: true}
+		g.UnrecordedCharge = &UnrecordedCharge{IsReported: true}
 		f.owner.RecordForfeit(true)
 	} else if forfeit > 0 {
-		g.UnmarkedCharge = &UnmarkedCharge{Amount: forfeit}
+		g.UnrecordedCharge = &UnrecordedCharge{Amount: forfeit}
 		f.owner.RecordForfeit(false)
 	}
 	g.become(Releasing)

@@ -7,12 +7,12 @@ const minIsolatedCount = 2
 
 // detectIsolatedRelays gives up each relay region whose gateways and their replacements are all silent, while those of
 // other regions report. Plans then have no VM there until a probe reports.
-func detectIsolatedRelays(f *Fleet, goal Goal) {
+func detectIsolatedRelays(f *Fleet, targetFleet TargetFleet) {
 	isUnreachable := func(g *Gateway) bool { return g.state == Overdue || g.state == Suspected }
 	isExpired := func(g *Gateway) bool {
 		return g.state == Overdue || g.state == Suspected && g.isPresumedDead(f.timers.QuotaRelease)
 	}
-	if !goal.IsCopying || !f.Contains(isExpired) || !f.Contains((*Gateway).IsResponsive) {
+	if !targetFleet.IsCopying || !f.Contains(isExpired) || !f.Contains((*Gateway).IsResponsive) {
 		return
 	}
 	unreachableCounts := f.CountByRegion(isUnreachable)
@@ -21,7 +21,7 @@ func detectIsolatedRelays(f *Fleet, goal Goal) {
 	for _, g := range f.gateways {
 		health := f.Regions.getHealth(g.Region)
 		if unreachableCounts[g.Region] < minIsolatedCount || expiredCounts[g.Region] == 0 ||
-			peerCounts[g.Region] > 0 || !goal.IsRelay(g.Region) || !health.hasBooted {
+			peerCounts[g.Region] > 0 || !targetFleet.IsRelay(g.Region) || !health.hasBooted {
 			continue
 		}
 		if !health.isIsolated {
@@ -34,11 +34,12 @@ func detectIsolatedRelays(f *Fleet, goal Goal) {
 	}
 }
 
-// addProbes returns the targets of goal with one VM in each isolated region, whose first report ends the isolation.
-func (r *Regions) addProbes(goal Goal) map[string]int {
-	targets := goal.Targets
+// addProbes returns the targets of targetFleet with one VM in each isolated region, whose first report ends the
+// isolation.
+func (r *Regions) addProbes(targetFleet TargetFleet) map[string]int {
+	targets := targetFleet.Targets
 	for region, health := range r.byName {
-		if health.isIsolated && goal.IsCopying && goal.CountAvailable(region) > 0 {
+		if health.isIsolated && targetFleet.IsCopying && targetFleet.CountAvailable(region) > 0 {
 			targets = maps.Clone(targets)
 			targets[region] = 1
 		}

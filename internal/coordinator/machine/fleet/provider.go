@@ -131,7 +131,7 @@ func (p *Provider) hasExited(g *Gateway) bool {
 }
 
 // ExpireStops ends the offers that are due, and charges the whole lease of each VM whose stop the provider has not
-// confirmed within timeout. It keeps a gateway with an UnmarkedCharge, whose job must not stop yet.
+// confirmed within timeout. It keeps a gateway with an UnrecordedCharge, whose job must not stop yet.
 func (p *Provider) ExpireStops(timeout time.Duration) {
 	f := p.fleet
 	for _, g := range f.gateways {
@@ -146,7 +146,7 @@ func (p *Provider) ExpireStops(timeout time.Duration) {
 		if !f.clock.Now().Before(g.Account.BillingDeadline()) && !g.Account.IsLeaseFinal() {
 			timeout = min(timeout, f.timers.Stop) // A confirmation would refund nothing.
 		}
-		if g.state != Releasing || g.UnmarkedCharge != nil || !f.clock.HasElapsed(g.stateTime, timeout) {
+		if g.state != Releasing || g.UnrecordedCharge != nil || !f.clock.HasElapsed(g.stateTime, timeout) {
 			continue
 		}
 		deadline := g.Account.BillingDeadline()

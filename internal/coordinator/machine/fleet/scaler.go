@@ -19,8 +19,8 @@ const (
 	slowDrainTimeout = time.Second
 )
 
-// Goal is the fleet that a job should have.
-type Goal struct {
+// TargetFleet is the fleet that a job should have.
+type TargetFleet struct {
 	Targets map[string]int
 	// InUse holds the VMs that the routes in force need. They are kept even above the targets.
 	InUse map[string]int
@@ -40,15 +40,15 @@ type Goal struct {
 	AffordableResendBytes units.Bytes
 }
 
-// Orders are the VMs that a job should rent now.
-type Orders struct {
+// LaunchRequests are the VMs that a job should rent now.
+type LaunchRequests struct {
 	// First holds the target regions without any gateway. Further is ordered to fill all regions evenly.
 	First, Further []string
 	// WaitReason says why the job cannot get any VM in WaitRegion. Both are empty if there is no such region.
 	WaitRegion, WaitReason string
 }
 
-// Scaler moves a fleet toward a goal.
+// Scaler moves a fleet toward a target fleet.
 type Scaler struct {
 	fleet *Fleet
 	// surplusSince holds since when each region has had more gateways than it needs.
@@ -68,34 +68,34 @@ func (s *Scaler) ReplaceStraggler(g *Gateway) bool {
 	return true
 }
 
-// Reconcile retires the gateways that goal does not need, and returns those that it lacks.
-func (s *Scaler) Reconcile(goal Goal) (orders Orders) {
-	s.retireExpiring(goal)
-	detectIsolatedRelays(s.fleet, goal)
-	goal.Targets = s.fleet.Regions.addProbes(goal)
+// Reconcile retires the gateways that targetFleet does not need, and returns those that it lacks.
+func (s *Scaler) Reconcile(targetFleet TargetFleet) (launchRequests LaunchRequests) {
+	s.retireExpiring(targetFleet)
+	detectIsolatedRelays(s.fleet, targetFleet)
+	targetFleet.Targets = s.fleet.Regions.addProbes(targetFleet)
 	serving := s.fleet.CountByRegion((*Gateway).IsServing)
-	s.releaseUnusable(goal, serving)
-	s.retireSurplus(goal, serving)
-	if maps.Equal(serving, goal.Targets) && !s.fleet.Contains((*Gateway).IsBooting) {
-		return orders
+	s.releaseUnusable(targetFleet, serving)
+	s.retireSurplus(targetFleet, serving)
+	if maps.Equal(serving, targetFleet.Targets) && !s.fleet.Contains((*Gateway).IsBooting) {
+		return launchRequests
 	}
 	// No VM is rented while a target region has none, because it would be idle.
-	regions := slices.Sorted(maps.Keys(goal.Targets))
+	regions := slices.Sorted(maps.Keys(targetFleet.Targets))
 	counts := map[string]int{}
 	for _, region := range regions {
-		counts[region] = min(goal.Targets[region], goal.CountAvailable(region))
+		counts[region] = min(targetFleet.Targets[region], targetFleet.CountAvailable(region))
 		if counts[region] == 0 && serving[region] == 0 {
-			return Orders{WaitRegion: region, WaitReason: DescribeWait(region, goal.DescribeShortage(region))}
+			return LaunchRequests{WaitRegion: region, WaitReason: DescribeWait(region, targetFleet.DescribeShortage(region))}
 		}
 	}
 	startable := map[string]int{}
 	for _, region := range regions {
-		startable[region] = min(counts[region]-serving[region], s.countStartable(goal, region))
+		startable[region] = min(counts[region]-serving[region], s.countStartable(targetFleet, region))
 		if cause := s.describeFailure(region); cause != "" {
-			orders.WaitRegion, orders.WaitReason = region, DescribeWait(region, cause)
+			launchRequests.WaitRegion, launchRequests.WaitReason = region, DescribeWait(region, cause)
 		}
 		if serving[region] == 0 && startable[region] > 0 {
-			orders.First = append(orders.First, region)
+			launchRequests.First = append(launchRequests.First, region)
 			serving[region]++
 			startable[region]--
 		}
@@ -108,9 +108,9 @@ func (s *Scaler) Reconcile(goal Goal) (orders Orders) {
 			}
 		}
 		if best == "" {
-			return orders
+			return launchRequests
 		}
-		orders.Further = append(orders.Further, best)
+		launchRequests.Further = append(launchRequests.Further, best)
 		serving[best]++
 		startable[best]--
 	}
@@ -137,10 +137,10 @@ func DescribeWait(region, cause string) string {
 	return fmt.Sprintf("waiting for a VM in %s: %s", region, cause)
 }
 
-func (s *Scaler) countStartable(goal Goal, region string) int {
+func (s *Scaler) countStartable(targetFleet TargetFleet, region string) int {
 	f := s.fleet
 	health := f.Regions.getHealth(region)
-	count := goal.CountAvailable(region) - f.CountRented(region)
+	count := targetFleet.CountAvailable(region) - f.CountRented(region)
 	switch {
 	case f.clock.Now().Before(health.nextStart):
 		return 0
@@ -153,7 +153,7 @@ func (s *Scaler) countStartable(goal Goal, region string) int {
 }
 
 // retireExpiring stops each gateway before the provider terminates its VM.
-func (s *Scaler) retireExpiring(goal Goal) {
+func (s *Scaler) retireExpiring(targetFleet TargetFleet) {
 	f := s.fleet
 	for _, g := range f.gateways {
 		if !g.Account.IsLeaseFinal() {
@@ -165,7 +165,7 @@ func (s *Scaler) retireExpiring(goal Goal) {
 			f.owner.AddEvent("lease_ending", "replacing gateway %s in %s before its termination time", g.ID, g.Region)
 			f.longestExpiredLease = max(f.longestExpiredLease, lease)
 			g.Drain()
-			if !goal.IsCopying {
+			if !targetFleet.IsCopying {
 				g.Stop()
 			}
 		}
@@ -176,17 +176,17 @@ func (s *Scaler) retireExpiring(goal Goal) {
 }
 
 // releaseUnusable stops drained gateways, and gives up silent ones that were replaced or whose quota is needed.
-func (s *Scaler) releaseUnusable(goal Goal, serving map[string]int) {
+func (s *Scaler) releaseUnusable(targetFleet TargetFleet, serving map[string]int) {
 	f := s.fleet
 	for _, g := range f.gateways {
 		switch {
-		case g.state == Draining && isDrainOver(g, goal):
+		case g.state == Draining && isDrainOver(g, targetFleet):
 			g.Stop()
 		case g.state == Overdue || g.state == Suspected && !g.IsServing():
-			target := goal.Targets[g.Region]
+			target := targetFleet.Targets[g.Region]
 			isReplaced := f.CountByRegion((*Gateway).IsActive)[g.Region] >= target
 			needsQuota := serving[g.Region] < target &&
-				(f.CountRented(g.Region) >= goal.CountAvailable(g.Region) || goal.IsAccountFull(g.Region))
+				(f.CountRented(g.Region) >= targetFleet.CountAvailable(g.Region) || targetFleet.IsAccountFull(g.Region))
 			if isReplaced || needsQuota && (g.state == Overdue || g.isPresumedDead(f.timers.QuotaRelease)) {
 				g.DeclareLost(describeSilence(g))
 			}
@@ -194,31 +194,31 @@ func (s *Scaler) releaseUnusable(goal Goal, serving map[string]int) {
 	}
 }
 
-func isDrainOver(g *Gateway, goal Goal) bool {
+func isDrainOver(g *Gateway, targetFleet TargetFleet) bool {
 	f := g.fleet
 	if len(g.Record.Tasks) == 0 && g.Record.Counters.Idle && g.lastReport.Sub(g.stateTime) >= MinDrainDuration {
 		return true
 	}
 	// A straggler occupies its replacement's VM. Any other gateway delays nothing until the job ends.
-	delaysJob := g.isStraggler || goal.IsWaiting || f.timers.Remaining < 2*surplusDelay
-	if delaysJob && units.Bytes(g.Record.Counters.BufferedBytes) <= goal.AffordableResendBytes {
+	delaysJob := g.isStraggler || targetFleet.IsWaiting || f.timers.Remaining < 2*surplusDelay
+	if delaysJob && units.Bytes(g.Record.Counters.BufferedBytes) <= targetFleet.AffordableResendBytes {
 		return f.clock.HasElapsed(g.stateTime, slowDrainTimeout)
 	}
 	return f.clock.HasElapsed(g.stateTime, maxDrainDuration)
 }
 
 // retireSurplus stops the booting gateways above the targets, and then retires the newest of the others.
-func (s *Scaler) retireSurplus(goal Goal, serving map[string]int) {
+func (s *Scaler) retireSurplus(targetFleet TargetFleet, serving map[string]int) {
 	f := s.fleet
 	for _, g := range slices.Backward(f.gateways) {
-		if g.state == Booting && serving[g.Region] > goal.Targets[g.Region] {
+		if g.state == Booting && serving[g.Region] > targetFleet.Targets[g.Region] {
 			g.Stop()
 			serving[g.Region]--
 		}
 	}
 	var surplusSince map[string]time.Time
 	for _, g := range slices.Backward(f.gateways) {
-		if !g.IsActive() || serving[g.Region] <= max(goal.Targets[g.Region], goal.InUse[g.Region]) {
+		if !g.IsActive() || serving[g.Region] <= max(targetFleet.Targets[g.Region], targetFleet.InUse[g.Region]) {
 			continue
 		}
 		since, isKnown := s.surplusSince[g.Region]
@@ -229,7 +229,7 @@ func (s *Scaler) retireSurplus(goal Goal, serving map[string]int) {
 			surplusSince = map[string]time.Time{}
 		}
 		surplusSince[g.Region] = since
-		if !goal.IsCopying {
+		if !targetFleet.IsCopying {
 			g.Stop()
 		} else if f.clock.Since(since) >= surplusDelay {
 			g.Drain()

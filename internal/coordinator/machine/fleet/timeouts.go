@@ -14,7 +14,7 @@ const FinalReportTimeout = 3 * time.Second
 func ApplyTimeouts(f *Fleet) {
 	// If all gateways are silent, the coordinator is the more likely to be cut off.
 	silence := f.ComputeSilence()
-	if silence >= policy.ResponsiveInterval && silence < max(f.timers.Persistence, f.Autonomy) {
+	if silence >= policy.ResponsiveInterval && silence < max(f.timers.FleetChangeDelay, f.Autonomy) {
 		f.partitionEnd = f.clock.Now()
 	}
 	suspicionTimeout := f.timers.Suspicion + min(f.computeOverloadGrace(), f.timers.Suspicion)

@@ -37,8 +37,8 @@ func assessAutonomy(b *Budget) {
 	affordableSeconds := autonomySlackShare * float64(b.PlanSlack) / float64(max(b.steadyRate+b.VMRate, 1))
 	seconds := min(affordableSeconds, autonomyRemainingShare*(b.RemainingTime-tailDuration).Seconds())
 	limit := wire.MaxAutonomy
-	if b.terms.isLeaseFixed {
-		limit = min(limit, b.terms.Lease)
+	if b.pricing.isLeaseFixed {
+		limit = min(limit, b.pricing.Lease)
 	}
 	if autonomy := min(units.ConvertSeconds(max(seconds, 0)), limit); autonomy > leaderChangeDuration {
 		b.Autonomy = autonomy.Truncate(time.Second)

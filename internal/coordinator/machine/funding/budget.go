@@ -70,7 +70,7 @@ type Budget struct {
 	// IsStarved is set when the cap denies something that the job cannot continue without.
 	IsStarved bool
 
-	terms      *Terms
+	pricing    *RentalPricing
 	ledger     *ledger.Ledger
 	checkpoint *Checkpoint
 	fleet      *fleet.Fleet
@@ -87,8 +87,14 @@ type Budget struct {
 }
 
 // Assess returns the position of a job, and limits its ledger to its cap and its checkpoint.
-func Assess(projection Projection, terms *Terms, checkpoint *Checkpoint, gateways *fleet.Fleet) *Budget {
-	b := &Budget{Projection: projection, terms: terms, ledger: checkpoint.ledger, checkpoint: checkpoint, fleet: gateways}
+func Assess(projection Projection, pricing *RentalPricing, checkpoint *Checkpoint, gateways *fleet.Fleet) *Budget {
+	b := &Budget{
+		Projection: projection,
+		pricing:    pricing,
+		ledger:     checkpoint.ledger,
+		checkpoint: checkpoint,
+		fleet:      gateways,
+	}
 	checkpoint.SetCap(projection.Cap)
 	for _, g := range gateways.Gateways() {
 		b.VMRate += g.Account.VMPrice().ComputeSpendRate()
@@ -108,11 +114,11 @@ func Assess(projection Projection, terms *Terms, checkpoint *Checkpoint, gateway
 		b.reserve = b.VMRate.ComputeCost(min(renewalReserveDuration, b.RemainingTime))
 	}
 	if b.HasUnreleasedClaims {
-		b.reserve += terms.computeReleaseCost(b.Spec)
+		b.reserve += pricing.computeReleaseCost(b.Spec)
 	}
 	if b.IsAdmitted && b.Stage != Finishing && len(gateways.Gateways()) > 0 {
 		// A starved job pays for its VMs until it has paused.
-		cleanupCost := max(terms.computeCleanupCost(b.Spec)+b.VMRate.ComputeCost(2*StarvationTimeout)-b.refundableCost, 0)
+		cleanupCost := max(pricing.computeCleanupCost(b.Spec)+b.VMRate.ComputeCost(2*StarvationTimeout)-b.refundableCost, 0)
 		if b.ComputeUnspent()-b.PlannedCost > b.computeRefundableCost(replan.MinLeaseMargin) {
 			cleanupCost = min(cleanupCost, b.PlanSlack/2) // A job that can finish does not pause to save for a cancel.
 		}
@@ -129,7 +135,7 @@ func (b *Budget) ComputeUnspendable() units.Money { return b.refundableCost + b.
 
 // ComputeSpareSlack returns the slack that even a slow host would not need for VM time.
 func (b *Budget) ComputeSpareSlack() units.Money {
-	return b.Slack - b.VMRate.ComputeCost(computeTightDuration(b.terms))
+	return b.Slack - b.VMRate.ComputeCost(computeTightDuration(b.pricing))
 }
 
 func (b *Budget) estimateTotalCost() units.Money { return b.ledger.Settled() + b.PlannedCost }
@@ -141,7 +147,7 @@ func (b *Budget) computeSpendable() units.Money {
 
 // computeRefundableCost returns what the present gateways tie up with leases of leaseDuration.
 func (b *Budget) computeRefundableCost(leaseDuration time.Duration) units.Money {
-	return b.VMRate.ComputeCost(leaseDuration) + units.Money(len(b.fleet.Gateways()))*b.terms.Allowances.Sum()
+	return b.VMRate.ComputeCost(leaseDuration) + units.Money(len(b.fleet.Gateways()))*b.pricing.Allowances.Sum()
 }
 
 // requestCommitment reports whether the checkpoint covers amount. If not, the next one will.
@@ -153,23 +159,27 @@ func (b *Budget) requestCommitment(amount units.Money) bool {
 	return false
 }
 
-// RentVMs opens an account for each VM of orders that the job can afford, and passes it to start.
+// RentVMs opens an account for each VM of launchRequests that the job can afford, and passes it to start.
 // The first VMs are rented together or not at all. The others must leave enough to finish the job.
-func (b *Budget) RentVMs(orders fleet.Orders, now time.Time, start func(region string, account *ledger.Account)) {
+func (b *Budget) RentVMs(
+	launchRequests fleet.LaunchRequests,
+	now time.Time,
+	start func(region string, account *ledger.Account),
+) {
 	workTime := chooseWorkTime(b)
 	computeWorkCost := func(name string) units.Money {
-		lease, allowances := b.terms.chooseVMTerms(name, workTime)
-		return ledger.ComputeOpeningCost(b.terms.GetRegion(name), lease, allowances) - b.terms.ComputeOpeningCost(name)
+		lease, allowances := b.pricing.chooseVMTerms(name, workTime)
+		return ledger.ComputeOpeningCost(b.pricing.GetRegion(name), lease, allowances) - b.pricing.ComputeOpeningCost(name)
 	}
 	rent := func(region string) {
-		lease, allowances := b.terms.chooseVMTerms(region, workTime)
-		if account, isOpen := b.ledger.OpenAccount(b.terms.GetRegion(region), now, lease, allowances); isOpen {
+		lease, allowances := b.pricing.chooseVMTerms(region, workTime)
+		if account, isOpen := b.ledger.OpenAccount(b.pricing.GetRegion(region), now, lease, allowances); isOpen {
 			start(region, account)
 		}
 	}
 	var firstCost, firstWorkCost units.Money
-	for _, region := range orders.First {
-		firstCost += b.terms.ComputeOpeningCost(region)
+	for _, region := range launchRequests.First {
+		firstCost += b.pricing.ComputeOpeningCost(region)
 		firstWorkCost += computeWorkCost(region)
 	}
 	if firstCost+firstWorkCost <= b.computeSpendable() {
@@ -184,19 +194,19 @@ func (b *Budget) RentVMs(orders fleet.Orders, now time.Time, start func(region s
 	if !b.requestCommitment(firstCost) {
 		return
 	}
-	for _, region := range orders.First {
+	for _, region := range launchRequests.First {
 		rent(region)
 	}
 	// The remaining cost already includes the part of each lease that the transfer uses.
 	var usedTime time.Duration
-	if !b.terms.isLeaseFixed {
-		usedTime = min(b.RemainingTime, b.terms.Lease-quote.FinalLeaseMargin)
+	if !b.pricing.isLeaseFixed {
+		usedTime = min(b.RemainingTime, b.pricing.Lease-quote.FinalLeaseMargin)
 	}
 	slack := replan.ComputeSlack(b.ComputeUnspent()-b.refundableCost+b.VMRate.ComputeCost(usedTime), b.CheapestCost)
 	spendable := b.computeSpendable()
-	for _, region := range orders.Further {
-		cost := b.terms.ComputeOpeningCost(region)
-		slack -= cost - b.terms.GetRegion(region).VMPrice.ComputeCost(usedTime)
+	for _, region := range launchRequests.Further {
+		cost := b.pricing.ComputeOpeningCost(region)
+		slack -= cost - b.pricing.GetRegion(region).VMPrice.ComputeCost(usedTime)
 		cost += computeWorkCost(region)
 		spendable -= cost
 		if min(slack, spendable) < 0 {
@@ -212,7 +222,7 @@ func (b *Budget) RentVMs(orders fleet.Orders, now time.Time, start func(region s
 func (b *Budget) ChargeUnmeteredBytes() {
 	for _, g := range b.fleet.Gateways() {
 		size := units.Bytes(g.Record.UnmeteredBytes)
-		if g.IsPeer() && size > 0 && b.ledger.Charge(b.terms.ControlPrice.ComputeCost(size)) {
+		if g.IsPeer() && size > 0 && b.ledger.Charge(b.pricing.ControlPrice.ComputeCost(size)) {
 			g.Record.UnmeteredBytes = 0
 			g.MarkChanged()
 		}

@@ -23,30 +23,30 @@ func newBudget(maxCost units.Money) *Budget {
 	clock := policy.NewClock(time.Unix(1e9, 0))
 	checkpoint := NewCheckpoint(ledger.New(0, 0), clock, RequestCharge{}, func(RequestCharge) {})
 	projection := Projection{Spec: &hopcopyv1.JobSpec{}, Cap: maxCost, Stage: Preparing}
-	return Assess(projection, NewTerms(network, 0), checkpoint, fleet.New(network, clock, &policy.Timers{}, nil))
+	return Assess(projection, NewRentalPricing(network, 0), checkpoint, fleet.New(network, clock, &policy.Timers{}, nil))
 }
 
 func rentFirstVM(b *Budget) (isRented bool) {
 	b.checkpoint.SetCap(b.Cap)
-	b.RentVMs(fleet.Orders{First: []string{"east"}}, b.checkpoint.clock.Now(),
+	b.RentVMs(fleet.LaunchRequests{First: []string{"east"}}, b.checkpoint.clock.Now(),
 		func(string, *ledger.Account) { isRented = true })
 	return isRented
 }
 
-func TestNothingIsCommittedBeforeAMarkThatCoversItIsDurable(t *testing.T) {
+func TestNothingIsCommittedBeforeALimitRecordThatCoversItIsDurable(t *testing.T) {
 	b := newBudget(units.Dollar)
 	checkpoint := b.checkpoint
 	require.False(t, rentFirstVM(b))
 	require.True(t, checkpoint.Update(b, Summary{}))
-	require.False(t, rentFirstVM(b), "the mark is being written")
+	require.False(t, rentFirstVM(b), "the limit record is being written")
 
 	checkpoint.ApplyResult(checkpoint.Sequence-1, nil)
-	require.False(t, rentFirstVM(b), "the result is that of an earlier mark")
+	require.False(t, rentFirstVM(b), "the result is that of an earlier limit record")
 	checkpoint.ApplyResult(checkpoint.Sequence, errors.New("timeout"))
 	require.False(t, rentFirstVM(b), "the write has failed")
 	require.False(t, checkpoint.Update(b, Summary{}), "the retry is delayed")
 
-	checkpoint.clock.SetTime(checkpoint.clock.Now().Add(markRetryInterval))
+	checkpoint.clock.SetTime(checkpoint.clock.Now().Add(limitRecordRetryInterval))
 	require.True(t, checkpoint.Update(b, Summary{}))
 	checkpoint.ApplyResult(checkpoint.Sequence, nil)
 	require.True(t, rentFirstVM(b))

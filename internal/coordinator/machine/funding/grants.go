@@ -119,10 +119,10 @@ func (g grant) computeTargetBalance(share float64) units.Money {
 		preferred = min(preferred,
 			max(b.PlanSlack.Scale(balancePlanSlackShare*share), g.rate.ComputeCost(leaderChangeDuration)))
 	}
-	allowance := b.terms.Allowances.Control
-	smallest := b.terms.network.HighestPrice(g.Region).ComputeCost(minBalanceChunkCount*b.ChunkBytes) + allowance
+	allowance := b.pricing.Allowances.Control
+	smallest := b.pricing.network.HighestPrice(g.Region).ComputeCost(minBalanceChunkCount*b.ChunkBytes) + allowance
 	if b.Spec.IsEndpointRegion(g.Region) {
-		smallest += b.terms.GetRegion(g.Region).ComputeStoreCost(0, minBalanceRequestCount, 0)
+		smallest += b.pricing.GetRegion(g.Region).ComputeStoreCost(0, minBalanceRequestCount, 0)
 	}
 	slack := policy.Clamp(b.MaxForfeit, 0, b.Slack)
 	balance := max(
@@ -142,7 +142,7 @@ func (g grant) maintainBalance(target, maxTopUp units.Money) {
 	autonomousTarget, autonomousLimit := computeAutonomousBalance(g.budget, g.Gateway)
 	switch free := g.computeBalance() - blocked; {
 	case free >= target.Scale(topUpThreshold) && free < autonomousTarget.Scale(topUpThreshold):
-		// It is not urgent, so it waits for a mark instead of taking what the present one leaves for leases.
+		// It is not urgent, so it waits for a limit record instead of taking what the present one leaves for leases.
 		increase := min(autonomousTarget-free, maxTopUp)
 		if increase >= autonomousTarget/8 && g.budget.requestCommitment(increase) {
 			g.raiseLimit(increase)

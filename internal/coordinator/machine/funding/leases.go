@@ -22,7 +22,7 @@ const (
 )
 
 // computeTightDuration returns the VM time that a job's surplus must pay for, or else its leases end with it.
-func computeTightDuration(terms *Terms) time.Duration { return terms.Lease * 3 / 2 }
+func computeTightDuration(pricing *RentalPricing) time.Duration { return pricing.Lease * 3 / 2 }
 
 // computeFinalLeaseMargin returns the VM time, up to limit, that surplus can prepay beyond the job's end.
 func computeFinalLeaseMargin(b *Budget, surplus units.Money, limit time.Duration) time.Duration {
@@ -31,14 +31,14 @@ func computeFinalLeaseMargin(b *Budget, surplus units.Money, limit time.Duration
 }
 
 func chooseLeaseDuration(b *Budget) time.Duration {
-	usual := b.terms.Lease
-	if b.terms.isLeaseFixed || !b.IsAdmitted || b.Stage == Preparing {
+	usual := b.pricing.Lease
+	if b.pricing.isLeaseFixed || !b.IsAdmitted || b.Stage == Preparing {
 		return usual
 	}
 	if b.Stage != Copying {
 		return computeFinalLeaseMargin(b, b.ComputeUnspent(), usual)
 	}
-	if surplus := b.ComputeUnspent() - b.PlannedCost; surplus < b.computeRefundableCost(computeTightDuration(b.terms)) {
+	if surplus := b.ComputeUnspent() - b.PlannedCost; surplus < b.computeRefundableCost(computeTightDuration(b.pricing)) {
 		// A lease cannot be shortened, so prepaying time beyond the end of the job would pause it with money left.
 		shortest := usual - usual/leaseRenewalDivisor
 		margin := computeFinalLeaseMargin(b, surplus, usual-quote.DefaultLease+quote.FinalLeaseMargin)
@@ -64,7 +64,7 @@ func RenewLeases(b *Budget, now time.Time) {
 		case b.requestCommitment(cost):
 			g.ExtendLease(deadline)
 		case b.checkpoint.Failure != nil && remaining < fleet.FinalReportTimeout && g.State() != fleet.Suspected:
-			g.Stop() // No mark will renew its lease in time, and the end of that lease would forfeit its grant.
+			g.Stop() // No limit record will renew its lease in time, and the end of that lease would forfeit its grant.
 		}
 	}
 }

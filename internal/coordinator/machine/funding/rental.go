@@ -42,7 +42,7 @@ type CoordinatorRental struct {
 	// Name stands for the region in the job's bill.
 	Name string
 	Cost units.Money
-	// StartTime precedes every spend mark that this coordinator and its predecessors issue.
+	// StartTime precedes every spend limit record that this coordinator and its predecessors issue.
 	StartTime time.Time
 	// PauseTime leaves the jobs enough time to release their gateways.
 	PauseTime time.Time
@@ -101,8 +101,8 @@ func (b *Budget) ChargeCost(cost units.Money) bool {
 	return isCharged
 }
 
-// ApplyRental returns the terms of a cluster whose provider bills as rental says.
-func (t Terms) ApplyRental(rental Rental) *Terms {
+// ApplyRental returns the pricing of a cluster whose provider bills as rental says.
+func (t RentalPricing) ApplyRental(rental Rental) *RentalPricing {
 	t.rental = rental
 	t.Allowances.VM = ledger.VMTerms{
 		IsLeaseFinal: rental.IsLeaseFinal,
@@ -113,7 +113,7 @@ func (t Terms) ApplyRental(rental Rental) *Terms {
 }
 
 // chooseVMTerms returns the lease and the allowances of a new gateway in region. Only a final lease covers workTime.
-func (t *Terms) chooseVMTerms(region string, workTime time.Duration) (time.Duration, ledger.Allowances) {
+func (t *RentalPricing) chooseVMTerms(region string, workTime time.Duration) (time.Duration, ledger.Allowances) {
 	if !t.rental.IsPoolRegion(region) {
 		return t.Lease + workTime, t.Allowances
 	}
@@ -123,7 +123,7 @@ func (t *Terms) chooseVMTerms(region string, workTime time.Duration) (time.Durat
 }
 
 // ComputeQuotedLease returns the VM time that a quote must reserve for each VM, or zero if the lease is automatic.
-func (t *Terms) ComputeQuotedLease() time.Duration {
+func (t *RentalPricing) ComputeQuotedLease() time.Duration {
 	if !t.isLeaseFixed {
 		return 0
 	}
@@ -131,7 +131,7 @@ func (t *Terms) ComputeQuotedLease() time.Duration {
 }
 
 // ComputeLongestLease bounds the time for which a gateway can go on spending without a coordinator.
-func (t *Terms) ComputeLongestLease() time.Duration {
+func (t *RentalPricing) ComputeLongestLease() time.Duration {
 	switch {
 	case t.Allowances.VM.IsLeaseFinal:
 		return t.Lease + maxWorkTime
@@ -145,11 +145,11 @@ func (t *Terms) ComputeLongestLease() time.Duration {
 // chooseWorkTime returns the time that a new VM's lease has in addition to the usual one.
 func chooseWorkTime(b *Budget) time.Duration {
 	switch {
-	case !b.terms.Allowances.VM.IsLeaseFinal:
+	case !b.pricing.Allowances.VM.IsLeaseFinal:
 		return 0
 	case b.Stage == Copying:
 		// A chunk that takes longer than a lease is lost with each VM, so leases grow while nothing is delivered.
-		stallTime := min(2*b.TimeSinceProgress, maxStallLeaseCount*b.terms.Lease)
+		stallTime := min(2*b.TimeSinceProgress, maxStallLeaseCount*b.pricing.Lease)
 		return min(b.RemainingTime+stallTime, maxWorkTime)
 	default:
 		// The duration of a listing is unknown, so its leases grow each time that one runs out.
@@ -162,5 +162,5 @@ func assessFinalLease(b *Budget, account *ledger.Account) {
 	unusedTime := account.ComputeUnusedLease()
 	includedCost := account.VMPrice().ComputeCost(min(unusedTime, b.RemainingTime))
 	b.refundableCost -= min(includedCost, account.ComputeRefundableCost())
-	b.ExcessLeaseCost += account.VMPrice().ComputeCost(max(unusedTime-b.RemainingTime-b.terms.Lease, 0))
+	b.ExcessLeaseCost += account.VMPrice().ComputeCost(max(unusedTime-b.RemainingTime-b.pricing.Lease, 0))
 }

@@ -22,15 +22,20 @@ const (
 )
 
 // ComputeWorkCost returns the cost of the store requests of work, and of its wire bytes at price.
-func ComputeWorkCost(terms *Terms, spec *hopcopyv1.JobSpec, work replan.Work, price units.USDPerGB) units.Money {
+func ComputeWorkCost(
+	pricing *RentalPricing,
+	spec *hopcopyv1.JobSpec,
+	work replan.Work,
+	price units.USDPerGB,
+) units.Money {
 	cost := price.ComputeCost(work.SumWireBytes())
 	for _, demand := range work.Demands {
 		sourceBytes := units.Bytes(demand.SumSourceBytes())
-		cost += terms.GetRegion(spec.Source.Region).ComputeStoreCost(demand.ReadRequests, 0, sourceBytes)
+		cost += pricing.GetRegion(spec.Source.Region).ComputeStoreCost(demand.ReadRequests, 0, sourceBytes)
 		cost += units.Money(demand.ComputeFees(spec))
 		for index, destination := range spec.Destinations {
 			if part := demand.FindPart(index); part != nil {
-				region := terms.GetRegion(destination.Region)
+				region := pricing.GetRegion(destination.Region)
 				destinationBytes := units.Bytes(part.Payload.Bytes + part.ComparedBytes)
 				cost += region.ComputeStoreCost(part.DestinationReadRequests, part.WriteRequests, destinationBytes)
 			}
@@ -39,9 +44,9 @@ func ComputeWorkCost(terms *Terms, spec *hopcopyv1.JobSpec, work replan.Work, pr
 	return cost
 }
 
-// Restart prices the rest of a job on new VMs, without solving a plan.
-type Restart struct {
-	Terms   *Terms
+// RestartCostModel prices the rest of a job on new VMs, without solving a plan.
+type RestartCostModel struct {
+	Pricing *RentalPricing
 	Record  *wire.JobRecord
 	Backlog *segments.Backlog
 	Content replan.Content
@@ -56,31 +61,31 @@ type Restart struct {
 }
 
 // getPrice falls back on the price of a direct copy to each destination.
-func (r Restart) getPrice() units.USDPerGB {
+func (r RestartCostModel) getPrice() units.USDPerGB {
 	spec := r.Record.Job.Spec
-	return cmp.Or(r.Price, r.Terms.network.HighestPrice(spec.Source.Region)*units.USDPerGB(len(spec.Destinations)))
+	return cmp.Or(r.Price, r.Pricing.network.HighestPrice(spec.Source.Region)*units.USDPerGB(len(spec.Destinations)))
 }
 
 // ComputeMaxWorkCost returns an upper bound on the cheapest transfer of what the destinations lack.
-func (r Restart) ComputeMaxWorkCost() units.Money {
+func (r RestartCostModel) ComputeMaxWorkCost() units.Money {
 	work := r.Content.EstimateWork(r.Backlog.ListAllDemands())
 	if !r.Record.Job.Spec.GetAssumeCompression() {
 		work.CompressionRatio = 1
 	}
-	return ComputeWorkCost(r.Terms, r.Record.Job.Spec, work, r.getPrice()) + units.Money(r.Record.UnlistedCost)
+	return ComputeWorkCost(r.Pricing, r.Record.Job.Spec, work, r.getPrice()) + units.Money(r.Record.UnlistedCost)
 }
 
 // ComputeRelistedWorkCost returns the cost that a new listing would find, which does not look for staged parts.
-func (r Restart) ComputeRelistedWorkCost() units.Money {
+func (r RestartCostModel) ComputeRelistedWorkCost() units.Money {
 	return r.ComputeMaxWorkCost() + r.getPrice().ComputeCost(r.Backlog.StagedBytes())
 }
 
 // EstimateListingCost returns what the job spends on further listings, if nothing has changed.
-func (r Restart) EstimateListingCost() units.Money {
+func (r RestartCostModel) EstimateListingCost() units.Money {
 	spec := r.Record.Job.Spec
 	cost := max(cmp.Or(units.Money(r.Record.FirstListingCost), r.Settled)-r.CoordinatorCost, 0)
 	for _, region := range spec.ListDestinationRegions() {
-		cost += r.Terms.network.HighestPrice(region).ComputeCost(units.Bytes(r.ListedObjectCount * inventoryBytesPerObject))
+		cost += r.Pricing.network.HighestPrice(region).ComputeCost(units.Bytes(r.ListedObjectCount * inventoryBytesPerObject))
 	}
 	// The first listing may have read only the source, and an interrupted one is finished before the next starts.
 	cost *= units.Money(1 + len(spec.Destinations))
@@ -91,18 +96,20 @@ func (r Restart) EstimateListingCost() units.Money {
 }
 
 // DescribeFinalCheck returns a request that quotes only the final check.
-func (r Restart) DescribeFinalCheck() *quote.Request {
+func (r RestartCostModel) DescribeFinalCheck() *quote.Request {
 	return &quote.Request{
-		Profile: r.Terms.network, Spec: r.Record.Job.Spec,
+		Profile: r.Pricing.network, Spec: r.Record.Job.Spec,
 		TotalObjects: r.ListedObjectCount, ListedKeysPerSecond: r.Record.ListedKeysPerSecond,
 	}
 }
 
 // EstimateCheckTime returns the duration of the final check.
-func (r Restart) EstimateCheckTime() time.Duration { return r.DescribeFinalCheck().EstimateCheckTime() }
+func (r RestartCostModel) EstimateCheckTime() time.Duration {
+	return r.DescribeFinalCheck().EstimateCheckTime()
+}
 
 // EstimateFinishCost returns the cost of ending a pass at all destinations, which no demand includes.
-func (r Restart) EstimateFinishCost() units.Money {
+func (r RestartCostModel) EstimateFinishCost() units.Money {
 	spec := r.Record.Job.Spec
 	cost := r.DescribeFinalCheck().EstimateFinishCost()
 	// A gateway reserves the price of a full page before each listing request to a bucket outside its region.
@@ -114,7 +121,7 @@ func (r Restart) EstimateFinishCost() units.Money {
 
 // ComputeMaxAttributeCost bounds the transfer of the attributes of a source bucket's remaining objects.
 // No demand includes them, because a listing does not reveal them.
-func (r Restart) ComputeMaxAttributeCost() units.Money {
+func (r RestartCostModel) ComputeMaxAttributeCost() units.Money {
 	if storeurl.GetFeatures(r.Record.Job.Spec.GetSource().GetUrl()).MaxPartCount == 0 {
 		return 0
 	}
@@ -126,29 +133,33 @@ func (r Restart) ComputeMaxAttributeCost() units.Money {
 }
 
 // ComputeRequiredBudget returns an amount that finishes a paused job, including another attempt at failedBytes.
-func (r Restart) ComputeRequiredBudget(failedBytes units.Bytes) units.Money {
+func (r RestartCostModel) ComputeRequiredBudget(failedBytes units.Bytes) units.Money {
 	workCost := r.ComputeMaxWorkCost() + r.ComputeMaxAttributeCost() + r.getPrice().ComputeCost(failedBytes)
 	return r.addReserve(workCost) + r.EstimateListingCost()
 }
 
 // ComputePartialRequiredCap is for a job whose cap did not cover its first listing. The size of the source is not
 // known, so the amount covers what has been listed, and as much listing again.
-func (r Restart) ComputePartialRequiredCap() units.Money {
-	return r.addReserve(r.ComputeMaxWorkCost()) + 2*r.Settled + r.Terms.ComputeMinBudget(r.Record.Job.Spec)
+func (r RestartCostModel) ComputePartialRequiredCap() units.Money {
+	return r.addReserve(r.ComputeMaxWorkCost()) + 2*r.Settled + r.Pricing.ComputeMinBudget(r.Record.Job.Spec)
 }
 
 // addReserve returns workCost with its margin, and with what one new VM in each of the job's regions commits.
-func (r Restart) addReserve(workCost units.Money) units.Money {
-	return workCost.Scale(requiredMargin) + r.Terms.ComputeMinBudget(r.Record.Job.Spec) + r.EstimateFinishCost() +
+func (r RestartCostModel) addReserve(workCost units.Money) units.Money {
+	return workCost.Scale(requiredMargin) + r.Pricing.ComputeMinBudget(r.Record.Job.Spec) + r.EstimateFinishCost() +
 		r.UnpaidCost + r.ComputeVMReserves(r.Record.Job.Plan.CountVMsByRegion())
 }
 
 // ComputeVMReserves returns what an admission sets aside for one new VM in each endpoint region and each region of vms.
-func (r Restart) ComputeVMReserves(vms map[string]int) (total units.Money) {
-	terms := r.Terms
-	vmTerms := terms.Allowances.VM
-	request := quote.Request{Profile: terms.network, Lease: terms.Lease + vmTerms.ShutdownTime, BootCost: vmTerms.BootCost}
-	for _, region := range terms.network.Regions {
+func (r RestartCostModel) ComputeVMReserves(vms map[string]int) (total units.Money) {
+	pricing := r.Pricing
+	vmTerms := pricing.Allowances.VM
+	request := quote.Request{
+		Profile:  pricing.network,
+		Lease:    pricing.Lease + vmTerms.ShutdownTime,
+		BootCost: vmTerms.BootCost,
+	}
+	for _, region := range pricing.network.Regions {
 		if r.Record.Job.Spec.IsEndpointRegion(region.Name) || vms[region.Name] > 0 {
 			total += request.ComputeVMReserve(region) + region.VMPrice.ComputeCost(region.VMBootTime+region.VMBillingIncrement)
 		}

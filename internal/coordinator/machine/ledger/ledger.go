@@ -75,7 +75,7 @@ func (l *Ledger) ComputeReportedSpend() units.Money { return max(l.Settled()-l.u
 // SumCommitments returns the most that the job can be billed without a further commitment.
 func (l *Ledger) SumCommitments() units.Money { return l.closed + l.unverified + l.openCommitted }
 
-// Committed returns SumCommitments, but at least the reported spend. The cap and the spend mark must cover it.
+// Committed returns SumCommitments, but at least the reported spend. The cap and the spend limit record must cover it.
 func (l *Ledger) Committed() units.Money { return max(l.SumCommitments(), l.floor) }
 
 // Uncommitted returns the amount that can still be committed.
@@ -108,8 +108,10 @@ func (l *Ledger) Charge(amount units.Money) bool {
 	return true
 }
 
-// WithholdUpTo raises the committed amount to mark, because lost records may have committed that much.
-func (l *Ledger) WithholdUpTo(mark units.Money) { l.unverified += max(mark-l.SumCommitments(), 0) }
+// WithholdUpTo raises the committed amount to limitRecord, because lost records may have committed that much.
+func (l *Ledger) WithholdUpTo(limitRecord units.Money) {
+	l.unverified += max(limitRecord-l.SumCommitments(), 0)
+}
 
 // ReleaseUnverified frees the withheld amount, once no record is known to be lost.
 func (l *Ledger) ReleaseUnverified() { l.unverified = 0 }

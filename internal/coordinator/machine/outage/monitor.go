@@ -170,7 +170,7 @@ func (m *Monitor) Update(o *Observation) (decision Decision) {
 		return decision
 	}
 	if wait := m.record.Wait; !wait.IsAnnounced && wait.Cause != OtherJobs &&
-		now.Sub(m.getStart())-time.Duration(wait.ExemptNanos) >= max(o.Timers.Persistence, minAnnouncementDelay) {
+		now.Sub(m.getStart())-time.Duration(wait.ExemptNanos) >= max(o.Timers.FleetChangeDelay, minAnnouncementDelay) {
 		wait.IsAnnounced, decision.IsAnnounced = true, true
 	}
 	if !o.IsStopped {
@@ -207,10 +207,10 @@ func (m *Monitor) getStart() time.Time { return time.Unix(0, m.record.Wait.Start
 
 // checkTimeout returns the reason for a pause once the wait has timed out.
 func (m *Monitor) checkTimeout(o *Observation) Reason {
-	if errors.Is(o.MarkFailure, funding.ErrMarkUnaffordable) ||
-		errors.Is(o.MarkFailure, store.ErrUnavailable) && !errors.Is(o.MarkFailure, store.ErrOutage) {
+	if errors.Is(o.LimitRecordFailure, funding.ErrLimitRecordUnaffordable) ||
+		errors.Is(o.LimitRecordFailure, store.ErrUnavailable) && !errors.Is(o.LimitRecordFailure, store.ErrOutage) {
 		if o.Clock.HasElapsed(m.reasonStart, o.Timers.Replacement) {
-			return describeMarkFailure(o.MarkFailure)
+			return describeLimitRecordFailure(o.LimitRecordFailure)
 		}
 		return Reason{}
 	}
@@ -244,7 +244,7 @@ func (m *Monitor) computeTimeout(o *Observation) time.Duration {
 	case !o.IsCleaningUp:
 		return timeout
 	case m.vmReason.Text != "":
-		return min(timeout, o.Timers.Persistence)
+		return min(timeout, o.Timers.FleetChangeDelay)
 	default:
 		return min(timeout, o.Timers.ComputeMinRetryTime())
 	}

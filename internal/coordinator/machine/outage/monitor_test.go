@@ -42,9 +42,9 @@ func TestMonitorPausesAtTheTimeoutOfEachOutage(t *testing.T) {
 			Observation{TaskFailure: failure, PlannedDuration: 8 * time.Hour, Job: busyJob{}},
 			time.Minute, "no progress for 1m0s: store is down",
 		},
-		"unaffordable mark": {
-			Observation{MarkFailure: funding.ErrMarkUnaffordable, Job: known},
-			timers.Replacement, "the work store is not writable: " + funding.ErrMarkUnaffordable.Error(),
+		"unaffordable limit record": {
+			Observation{LimitRecordFailure: funding.ErrLimitRecordUnaffordable, Job: known},
+			timers.Replacement, "the work store is not writable: " + funding.ErrLimitRecordUnaffordable.Error(),
 		},
 		"hang": {
 			Observation{Job: known},
@@ -66,7 +66,7 @@ func TestMonitorPausesAtTheTimeoutOfEachOutage(t *testing.T) {
 			require.Equal(t, name == "hang" && o.Clock.Since(start) == maxHangTimeout, decision.HasStartedWaiting, name)
 		}
 		require.Equal(t, test.expectedReason, decision.Pause.Text, name)
-		require.Equal(t, name == "unaffordable mark", decision.Pause.IsCapTooLow, name)
+		require.Equal(t, name == "unaffordable limit record", decision.Pause.IsCapTooLow, name)
 		require.Equal(t, test.expectedDuration, o.Clock.Since(start), name)
 	}
 }

@@ -41,8 +41,8 @@ type Observation struct {
 	// WorkCount changes whenever a gateway starts a store request or receives data.
 	WorkCount int64
 
-	// MarkFailure is the error of the last write of a spend mark.
-	MarkFailure error
+	// LimitRecordFailure is the error of the last write of a spend limit record.
+	LimitRecordFailure error
 	// Each of these is empty unless a task is being retried, the plan must wait or a separation was refused.
 	TaskFailure, PlanWait Reason
 	SeparationRefusal     string
@@ -60,7 +60,7 @@ type Observation struct {
 	RetryForSeconds *float64
 	// IsCleaningUp is set for a canceled or failed job.
 	IsCleaningUp bool
-	// IsStopped is set for a job that has only the mark of its stop left to write.
+	// IsStopped is set for a job that has only the limit record of its stop left to write.
 	IsStopped bool
 	Job       Job
 }
@@ -78,17 +78,17 @@ type Job interface {
 	CountAffordableProbes(region string) float64
 }
 
-func describeMarkFailure(err error) Reason {
+func describeLimitRecordFailure(err error) Reason {
 	return Reason{
 		Cause: WorkStore, Text: "the work store is not writable: " + err.Error(),
-		IsCapTooLow: errors.Is(err, funding.ErrMarkUnaffordable),
+		IsCapTooLow: errors.Is(err, funding.ErrLimitRecordUnaffordable),
 	}
 }
 
 // findReason returns the zero value unless o, or what the monitor was told, shows a reason to wait.
 func (m *Monitor) findReason(o *Observation) Reason {
-	if o.MarkFailure != nil {
-		return describeMarkFailure(o.MarkFailure)
+	if o.LimitRecordFailure != nil {
+		return describeLimitRecordFailure(o.LimitRecordFailure)
 	}
 	taskFailure := o.TaskFailure
 	if m.getStage() == retrying && o.TaskFailureTime.Before(m.getStageStart()) {

@@ -85,7 +85,7 @@ func (m *Monitor) updateScheduledWait(now time.Time) Decision {
 // computeHoldTime returns for how long a reason must last before VMs are released. It leaves time to separate a
 // destination, and for new VMs to boot and connect.
 func computeHoldTime(timers policy.Timers) time.Duration {
-	return timers.Persistence + 3*timers.Handshake
+	return timers.FleetChangeDelay + 3*timers.Handshake
 }
 
 // computeProbeTimeout returns the time after which a probe whose VM has not answered has failed.
@@ -100,7 +100,7 @@ func computeAttemptTime(timers policy.Timers) time.Duration {
 
 // isCauseVisible reports whether the coordinator itself sees that the recorded cause lasts.
 func (m *Monitor) isCauseVisible(o *Observation) bool {
-	return o.MarkFailure != nil || o.Job.IsProviderDown(m.record.Wait.Region)
+	return o.LimitRecordFailure != nil || o.Job.IsProviderDown(m.record.Wait.Region)
 }
 
 func (m *Monitor) advanceStage(o *Observation) {
@@ -128,8 +128,8 @@ func (m *Monitor) advanceStage(o *Observation) {
 		}
 	case now.UnixNano() < wait.NextProbeUnixNanos:
 	case m.isCauseVisible(o):
-		if o.MarkFailure != nil {
-			m.setReason(o, describeMarkFailure(o.MarkFailure))
+		if o.LimitRecordFailure != nil {
+			m.setReason(o, describeLimitRecordFailure(o.LimitRecordFailure))
 		}
 		wait.NextProbeUnixNanos = 0
 	case wait.NextProbeUnixNanos == 0 || wait.Region == "" || o.Job.CountAffordableProbes(wait.Region) < 1:

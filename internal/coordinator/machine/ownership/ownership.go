@@ -82,14 +82,14 @@ func (r Registry) CheckDestinations(spec *hopcopyv1.JobSpec) error {
 		case found.prefix == "":
 			return fmt.Errorf("unfinished job %s writes to %q; resume or cancel it first", found.owner.Job.Id, found.url)
 		case !found.owner.IsListingSealed:
-			return fmt.Errorf("unfinished job %s writes to %q, and can cede a subdirectory only after its listing",
+			return fmt.Errorf("unfinished job %s writes to %q, and can delegate a subdirectory only after its listing",
 				found.owner.Job.Id, found.url)
 		}
 	}
 	return nil
 }
 
-// FillAssignment tells a gateway of job which owner records are stale, which jobs cede a subdirectory to it, and
+// FillAssignment tells a gateway of job which owner records are stale, which jobs delegate a subdirectory to it, and
 // which jobs have written to its destinations. Records and EarlierEnds have all jobs that ended after
 // historyStart.
 func (r Registry) FillAssignment(job *hopcopyv1.Job, historyStart time.Time, assignment *wire.Assignment) {

@@ -15,7 +15,7 @@ const (
 	relationDisjoint relation = iota
 	// relationOrdered means that the later job waits for the end of the earlier one.
 	relationOrdered
-	// relationExclusive means that the later job is refused, unless it has a subdirectory that the earlier one cedes.
+	// relationExclusive means that the later job is refused, unless it has a subdirectory that the earlier one delegates.
 	// It is that of two jobs for the same whole root, where the first is usually an interrupted attempt at the second.
 	relationExclusive
 )

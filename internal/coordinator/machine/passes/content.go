@@ -13,7 +13,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/plan/quote"
 )
 
-// unrecordedSegmentCount bounds the segments that can be assigned under one mark.
+// unrecordedSegmentCount bounds the segments that can be assigned under one limit record.
 const unrecordedSegmentCount = 1024
 
 // DescribeContent returns what the listing and the sent chunks show about compression and transcoding.

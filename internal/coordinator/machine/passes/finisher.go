@@ -20,8 +20,8 @@ type Finisher struct {
 	timers     *policy.Timers
 	// checkedMask holds the destinations that have passed a check since the last Reset.
 	checkedMask uint32
-	// markedMask holds those of them for whose early completion a mark was required.
-	markedMask uint32
+	// recordedMask holds those of them for whose early completion a limit record was required.
+	recordedMask uint32
 	// failedPassMask holds the destinations that have passed dispatch.CheckFailedPass.
 	failedPassMask uint32
 }
@@ -34,7 +34,7 @@ func NewFinisher(pass *Pass, checkpoint *funding.Checkpoint, clock *policy.Clock
 // Reset forgets all checks. Each phase of a job starts with it.
 func (f *Finisher) Reset() {
 	f.checkedMask = 0
-	f.markedMask = 0
+	f.recordedMask = 0
 	f.failedPassMask = 0
 }
 
@@ -89,12 +89,12 @@ func (f *Finisher) FinishEarly(remainingTime time.Duration) (hasReopened bool) {
 			completeMask |= 1 << index
 		}
 	}
-	// The tasks wait for a mark, so that no rollback continues this pass at a fenced destination.
-	if completeMask&^f.markedMask != 0 {
-		f.markedMask |= completeMask
-		f.checkpoint.RequireMark()
+	// The tasks wait for a limit record, so that no rollback continues this pass at a fenced destination.
+	if completeMask&^f.recordedMask != 0 {
+		f.recordedMask |= completeMask
+		f.checkpoint.RequireLimitRecord()
 	}
-	if completeMask != 0 && !f.checkpoint.IsMarkAwaited(math.MaxInt64) && f.checkpoint.Failure == nil {
+	if completeMask != 0 && !f.checkpoint.IsLimitRecordAwaited(math.MaxInt64) && f.checkpoint.Failure == nil {
 		dispatch.AssignFinishTasks(p.dispatcher, ^completeMask, dispatch.CompleteEarly)
 	}
 	return hasReopened

@@ -30,9 +30,9 @@ type Timers struct {
 	Stop, FinalStop time.Duration
 	// Stall is how long a failure of all links at once is attributed to none of them.
 	Stall time.Duration
-	// Persistence is the age from which a fault may change the fleet. By then, idle VMs have cost about as much
+	// FleetChangeDelay is the age from which a fault may change the fleet. By then, idle VMs have cost about as much
 	// as the time that replacing them loses.
-	Persistence time.Duration
+	FleetChangeDelay time.Duration
 	// Straggling is how long one gateway may be slow or cut off before it is replaced.
 	Straggling time.Duration
 	// Handshake is how long a link must be dialed before the absence of a failure proves it reachable.
@@ -58,7 +58,7 @@ func DeriveTimers(scales TimeScales) Timers {
 		Stop:               5*time.Second + boot,
 		FinalStop:          5 * time.Second,
 		Stall:              boot / 2,
-		Persistence:        4*time.Second + 4*boot,
+		FleetChangeDelay:   4*time.Second + 4*boot,
 		Straggling:         3*time.Second + boot/4,
 		Handshake:          4*time.Second + 4*scales.RoundTrip,
 		RatePeriod:         Clamp(scales.Remaining/20, time.Second, time.Minute),

@@ -10,10 +10,11 @@ import (
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 )
 
-// The prepaid requests that write one spend mark, confirm the work store's owner and delete older marks.
+// The prepaid requests that write one spend limit record, confirm the work store's owner and delete older limit
+// records.
 const (
-	MarkWriteCount = 2
-	MarkReadCount  = 5
+	LimitRecordWriteCount = 2
+	LimitRecordReadCount  = 5
 )
 
 const (
@@ -35,24 +36,24 @@ func priceRequests(url string, region profile.Region, readCount, writeCount int6
 
 // Pricer prices the requests that no gateway meters.
 type Pricer struct {
-	Terms        *funding.Terms
+	Pricing      *funding.RentalPricing
 	WorkStoreURL string
 }
 
 func (p Pricer) priceWorkStoreRequests(spec *hopcopyv1.JobSpec, readCount, writeCount int64) funding.RequestCharge {
-	return priceRequests(p.WorkStoreURL, p.Terms.GetRegion(spec.Source.Region), readCount, writeCount)
+	return priceRequests(p.WorkStoreURL, p.Pricing.GetRegion(spec.Source.Region), readCount, writeCount)
 }
 
-// PriceMark covers one spend mark.
-func (p Pricer) PriceMark(spec *hopcopyv1.JobSpec) funding.RequestCharge {
-	return p.priceWorkStoreRequests(spec, MarkReadCount, MarkWriteCount)
+// PriceLimitRecord covers one spend limit record.
+func (p Pricer) PriceLimitRecord(spec *hopcopyv1.JobSpec) funding.RequestCharge {
+	return p.priceWorkStoreRequests(spec, LimitRecordReadCount, LimitRecordWriteCount)
 }
 
 // PriceSubmission covers the client's access checks and list uploads, and the deletion of the job's directories.
 func (p Pricer) PriceSubmission(spec *hopcopyv1.JobSpec) (total funding.RequestCharge) {
 	for _, location := range spec.ListLocations() {
 		usage := bucketusage.SubmitUsage
-		total.Add(priceRequests(location.Url, p.Terms.GetRegion(location.Region), usage.Reads, usage.Writes))
+		total.Add(priceRequests(location.Url, p.Pricing.GetRegion(location.Region), usage.Reads, usage.Writes))
 		fees := location.GetFees()
 		total.Cost += units.Money(usage.Reads*fees.GetReadNanodollars() +
 			usage.Writes*(fees.GetWriteNanodollars()+fees.GetKeyNanodollars()))

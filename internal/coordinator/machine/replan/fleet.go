@@ -415,7 +415,7 @@ func findDetour(r *Request, target *Target) map[string]int {
 
 func listAffordableTrials(r *Request, target *Target) map[string]int {
 	vms := limitVMs(r.estimates.TrialVMs, r.vms.Limits)
-	if len(vms) == 0 || !canAffordVMs(r, target, vms, r.timers.Persistence+r.timers.Boot, target.Prices.Cheapest) {
+	if len(vms) == 0 || !canAffordVMs(r, target, vms, r.timers.FleetChangeDelay+r.timers.Boot, target.Prices.Cheapest) {
 		return nil
 	}
 	return mergeVMs(vms, limitVMs(r.target.VMs, r.vms.Limits)) // The trial needs its senders.

@@ -72,7 +72,7 @@ func (f *fixture) describeJob() Job { return f.job }
 
 func (f *fixture) advanceTime(duration time.Duration) {
 	f.snapshot.Now = f.snapshot.Now.Add(duration)
-	f.snapshot.Estimates = estimator.BuildEstimates(f.links, f.snapshot.Now, f.snapshot.Timers.Persistence)
+	f.snapshot.Estimates = estimator.BuildEstimates(f.links, f.snapshot.Now, f.snapshot.Timers.FleetChangeDelay)
 }
 
 func (f *fixture) applyRequest(request *Request) {
@@ -118,7 +118,7 @@ func TestRoutesAboveTheMeanPriceStayInUseDuringAFault(t *testing.T) {
 func TestJobWaitsWithFewVMsForALinkThatItCannotAffordToAvoid(t *testing.T) {
 	f := newFixture(t, 550*units.Dollar)
 	f.cutDirectLink()
-	f.advanceTime(f.snapshot.Timers.Persistence)
+	f.advanceTime(f.snapshot.Timers.FleetChangeDelay)
 	f.applyRequest(f.RequestIfDue(f.snapshot, f.describeJob))
 	assert.NotEmpty(t, f.Target().WaitCause)
 	assert.Equal(t, 1, f.Target().VMs["source"])

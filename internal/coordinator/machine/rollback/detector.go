@@ -37,7 +37,7 @@ func NewDetector(
 }
 
 // FinishRestore sets the topology epoch of the restored records. Unless isExact says that no commit is missing from
-// them, each VM that is being released pays its whole lease, and their forfeits may still lack a mark.
+// them, each VM that is being released pays its whole lease, and their forfeits may still lack a limit record.
 func (d *Detector) FinishRestore(epoch uint64, isExact bool) {
 	d.topologyEpoch = epoch
 	d.fleet.HasExactRecords = isExact
@@ -45,8 +45,8 @@ func (d *Detector) FinishRestore(epoch uint64, isExact bool) {
 	for _, g := range d.fleet.Gateways() {
 		if g.State() == fleet.Releasing && !isExact {
 			g.Account.AccrueVMTime(g.Account.BillingDeadline())
-			g.UnmarkedCharge = &fleet.UnmarkedCharge{IsReported: true}
-			d.checkpoint.RequireMark()
+			g.UnrecordedCharge = &fleet.UnrecordedCharge{IsReported: true}
+			d.checkpoint.RequireLimitRecord()
 		}
 	}
 }
@@ -74,7 +74,7 @@ func (d *Detector) VerifyGateway(g *fleet.Gateway, report *wire.Report) bool {
 }
 
 // ResolveUnverifiedSpend frees the withheld money once all restored gateways have confirmed their records.
-// Without a gateway, a restart cannot be told from a rollback within the last mark.
+// Without a gateway, a restart cannot be told from a rollback within the last limit record.
 func (d *Detector) ResolveUnverifiedSpend() (isReleased bool) {
 	switch {
 	case d.ledger.Unverified() == 0 || d.fleet.Contains((*fleet.Gateway).IsUnverified):
@@ -87,22 +87,23 @@ func (d *Detector) ResolveUnverifiedSpend() (isReleased bool) {
 	return false
 }
 
-// ForfeitUnverifiedSpend assumes that the restored records missed the last commits under the mark.
+// ForfeitUnverifiedSpend assumes that the restored records missed the last commits under the limit record.
 func (d *Detector) ForfeitUnverifiedSpend() {
 	d.ledger.ForfeitUnverified()
-	d.checkpoint.RequireMark()
+	d.checkpoint.RequireLimitRecord()
 	d.inspectUnrecordedWork()
 }
 
 // BoundUnverifiedSpend ends the wait for the gateways' first reports after timeout. The reported spend then includes
-// all that the silent ones may have spent. That money stays available. areBootsMarked means that a new mark follows
-// a boot once the gateway spends, so that one that is booting in the restored records has spent only its allowance.
-func (d *Detector) BoundUnverifiedSpend(clock *policy.Clock, timeout time.Duration, areBootsMarked bool) {
+// all that the silent ones may have spent. That money stays available. areBootsRecorded means that a new limit record
+// follows a boot once the gateway spends, so that one that is booting in the restored records has spent only its
+// allowance.
+func (d *Detector) BoundUnverifiedSpend(clock *policy.Clock, timeout time.Duration, areBootsRecorded bool) {
 	if !d.isAwaitingGateways() || !clock.HasElapsed(time.Time{}, timeout) {
 		return
 	}
 	mayHaveLostGrants := d.fleet.Contains(func(g *fleet.Gateway) bool {
-		return g.IsUnverified() && (!areBootsMarked || !g.IsBooting())
+		return g.IsUnverified() && (!areBootsRecorded || !g.IsBooting())
 	})
 	bound := d.ledger.Settled()
 	if mayHaveLostGrants {
@@ -112,7 +113,7 @@ func (d *Detector) BoundUnverifiedSpend(clock *policy.Clock, timeout time.Durati
 		if !g.IsUnverified() {
 			continue
 		}
-		g.UnmarkedCharge = &fleet.UnmarkedCharge{IsReported: true}
+		g.UnrecordedCharge = &fleet.UnrecordedCharge{IsReported: true}
 		if mayHaveLostGrants {
 			bound += g.Account.ComputeUnsettledCost(g.Account.BillingDeadline())
 		} else {
@@ -120,7 +121,7 @@ func (d *Detector) BoundUnverifiedSpend(clock *policy.Clock, timeout time.Durati
 		}
 	}
 	d.ledger.RaiseFloor(bound)
-	d.checkpoint.RequireMark() // Another rollback must not remove the floor.
+	d.checkpoint.RequireLimitRecord() // Another rollback must not remove the floor.
 	d.isSpendBounded = true
 }
 
@@ -128,23 +129,23 @@ func (d *Detector) isAwaitingGateways() bool {
 	return !d.isSpendBounded && d.fleet.Contains((*fleet.Gateway).IsUnverified)
 }
 
-// UpdateUnmarkedCharges omits from the reported spend the forfeits that a rollback could undo. None can once a mark
-// records them, or once their gateways are stopped or past their leases, and so cannot confirm older records.
-func (d *Detector) UpdateUnmarkedCharges(now time.Time) {
+// UpdateUnrecordedCharges omits from the reported spend the forfeits that a rollback could undo. None can once a limit
+// record records them, or once their gateways are stopped or past their leases, and so cannot confirm older records.
+func (d *Detector) UpdateUnrecordedCharges(now time.Time) {
 	var unreported units.Money
 	for _, g := range d.fleet.Gateways() {
-		if d.checkpoint.AreRequestsMarked() || !now.Before(g.Account.LeaseDeadline()) {
-			g.UnmarkedCharge = nil
-		} else if g.UnmarkedCharge != nil {
-			unreported += g.UnmarkedCharge.Amount
+		if d.checkpoint.AreRequestsRecorded() || !now.Before(g.Account.LeaseDeadline()) {
+			g.UnrecordedCharge = nil
+		} else if g.UnrecordedCharge != nil {
+			unreported += g.UnrecordedCharge.Amount
 		}
 	}
 	d.ledger.SetUnreported(unreported)
 }
 
 // IsProvisional reports whether a rollback could still lower the spend or undo a stop.
-// timeout bounds the wait for a mark, unless a gateway could undo a charge.
+// timeout bounds the wait for a limit record, unless a gateway could undo a charge.
 func (d *Detector) IsProvisional(timeout time.Duration) bool {
-	return d.checkpoint.IsMarkAwaited(timeout) || d.isAwaitingGateways() ||
-		d.fleet.Contains(func(g *fleet.Gateway) bool { return g.UnmarkedCharge != nil && g.UnmarkedCharge.IsReported })
+	return d.checkpoint.IsLimitRecordAwaited(timeout) || d.isAwaitingGateways() ||
+		d.fleet.Contains(func(g *fleet.Gateway) bool { return g.UnrecordedCharge != nil && g.UnrecordedCharge.IsReported })
 }

@@ -50,7 +50,7 @@ func (c *Controller) FinishServed() {
 func (c *Controller) startCatchUp() {
 	j := c.job
 	current := j.Record.Separation
-	isOverdue := j.Clock.Since(j.Dispatcher.LastProgress) > j.Timers.Persistence+j.Timers.Replacement
+	isOverdue := j.Clock.Since(j.Dispatcher.LastProgress) > j.Timers.FleetChangeDelay+j.Timers.Replacement
 	switch {
 	case j.Pass.FindPendingMask()|current.UnlistedMask != 0 && j.Pass.AwaitsMarkers() && !isOverdue:
 	case j.Pass.NeedsRepeat() && current.DownMask != 0 && c.mayOmitDestinations():

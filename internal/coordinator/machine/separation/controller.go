@@ -115,7 +115,7 @@ func (c *Controller) Update(m Measurements) {
 	observation := c.observeDestinations(m)
 	proposal := c.separator.updateProposal(m.WindowEnd, observation, j.Record.Separation)
 	if c.separator.HaveReturned(observation, j.Record.Separation.GetUnlistedMask()) && c.isCopying() &&
-		m.RemainingTime > 2*j.Timers.Persistence && c.mayOmitDestinations() {
+		m.RemainingTime > 2*j.Timers.FleetChangeDelay && c.mayOmitDestinations() {
 		c.catchUp.isRelisting = true
 	}
 	switch {
@@ -187,7 +187,7 @@ func (c *Controller) applyProposal(proposal Proposal) {
 	}
 	leavingMask := next.GetDownMask() &^ current.GetDownMask()
 	if target := j.GetPlanner().Target(); leavingMask != 0 && target != nil && target.IsLoose() {
-		c.separator.retainVMs(target.VMs, j.Clock.Now().Add(j.Timers.Persistence))
+		c.separator.retainVMs(target.VMs, j.Clock.Now().Add(j.Timers.FleetChangeDelay))
 	}
 	if isThrottled(next) && !isThrottled(current) {
 		leavingMask |= next.GetTrailingMask()
@@ -235,7 +235,7 @@ func (c *Controller) RaiseTargets(
 		isOptional := j.Record.Separation.GetDownMask()&(1<<index) != 0
 		// One that finished early is checked again at the end.
 		isNeeded := j.Record.FinishedMask&(1<<index) == 0 ||
-			j.Record.Separation == nil && remainingTime < 2*j.Timers.Persistence
+			j.Record.Separation == nil && remainingTime < 2*j.Timers.FleetChangeDelay
 		if isNeeded && (!isOptional || countAvailableVMs(region) > 0) {
 			targets[region] = max(targets[region], 1)
 		}

@@ -107,7 +107,7 @@ func (h *health) describeOutage(o *Observation) string {
 func (h *health) isPersistentlySlow(o *Observation) bool {
 	timeout := computeSamplePeriod(o.Timers)
 	if !o.IsLoose {
-		timeout = max(timeout, o.Timers.Persistence)
+		timeout = max(timeout, o.Timers.FleetChangeDelay)
 	}
 	if h.isOverloaded {
 		timeout += 2 * o.Timers.OverloadGrace

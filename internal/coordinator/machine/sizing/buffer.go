@@ -47,7 +47,7 @@ type Sizer struct {
 	Profile *profile.Profile
 	// BufferBytes is zero unless the operator has set it.
 	BufferBytes   units.Bytes
-	Terms         *funding.Terms
+	Pricing       *funding.RentalPricing
 	Spec          *hopcopyv1.JobSpec
 	MaxCost       units.Money
 	MaxChunkBytes units.Bytes
@@ -63,8 +63,8 @@ func (s Sizer) ComputeBufferBytes(regionName string) units.Bytes {
 // computeSessionBufferBytes covers a session with every neighbor in as many regions as it takes to fill a VM, and one
 // more.
 func (s Sizer) computeSessionBufferBytes(regionName string) units.Bytes {
-	region := s.Terms.GetRegion(regionName)
-	source := s.Terms.GetRegion(s.Spec.Source.Region)
+	region := s.Pricing.GetRegion(regionName)
+	source := s.Pricing.GetRegion(s.Spec.Source.Region)
 	var linkRates []units.Gbps
 	for _, other := range s.Profile.Regions {
 		if link, _ := s.Profile.LookupLink(source.Name, other.Name); link.RatePerVM > 0 {
@@ -91,17 +91,17 @@ func (s Sizer) computeSessionBufferBytes(regionName string) units.Bytes {
 // countTargets returns the most gateways of one destination that it takes to receive one source VM's egress. Each of
 // them needs a part of its own.
 func (s Sizer) countTargets() (count int) {
-	egress := s.Terms.GetRegion(s.Spec.Source.Region).VMEgress
+	egress := s.Pricing.GetRegion(s.Spec.Source.Region).VMEgress
 	for _, destination := range s.Spec.Destinations {
-		region := s.Terms.GetRegion(destination.Region)
+		region := s.Pricing.GetRegion(destination.Region)
 		count = max(count, int(min(math.Ceil(float64(egress/region.VMIngress)), float64(region.MaxVMs))))
 	}
 	return count
 }
 
 func (s Sizer) computePreferredBufferBytes(regionName string) units.Bytes {
-	region := s.Terms.GetRegion(regionName)
-	source := s.Terms.GetRegion(s.Spec.Source.Region)
+	region := s.Pricing.GetRegion(regionName)
+	source := s.Pricing.GetRegion(s.Spec.Source.Region)
 	rate := region.VMEgress
 	if s.Spec.IsDestinationRegion(regionName) {
 		rate = max(rate, min(region.VMIngress, source.VMEgress*units.Gbps(source.MaxVMs)))

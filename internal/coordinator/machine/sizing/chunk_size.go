@@ -35,7 +35,7 @@ func (s Sizer) ChooseChunkBytes() units.Bytes {
 	if s.Spec.MaximizeCompression {
 		return s.fitChunkBytes(maxChunkBytes, MinChunkBytes, maxChunkBytes)
 	}
-	return s.fitChunkBytes(s.Terms.GetRegion(s.Spec.Source.Region).VMEgress.BytesIn(chunkDuration), MinChunkBytes,
+	return s.fitChunkBytes(s.Pricing.GetRegion(s.Spec.Source.Region).VMEgress.BytesIn(chunkDuration), MinChunkBytes,
 		maxChunkBytes)
 }
 
@@ -49,7 +49,7 @@ func (s Sizer) ChooseMinPartBytes() units.Bytes {
 		link, _ := s.Profile.LookupLink(s.Spec.Source.Region, region.Name)
 		linkRate = max(linkRate, link.RatePerVM)
 	}
-	size := min(linkRate, s.Terms.GetRegion(s.Spec.Source.Region).VMEgress).BytesIn(chunkDuration)
+	size := min(linkRate, s.Pricing.GetRegion(s.Spec.Source.Region).VMEgress).BytesIn(chunkDuration)
 	cheapestSize := s.computeCheapestPartBytes()
 	for _, region := range s.Spec.ListEndpointRegions() {
 		size = min(size, s.computePreferredBufferBytes(region)/partsPerBuffer)
@@ -66,10 +66,10 @@ func (s Sizer) computeCheapestPartBytes() units.Bytes {
 	if bytePrice == 0 {
 		return 0
 	}
-	partFee := s.Terms.GetRegion(s.Spec.Source.Region).ComputeStoreCost(1, 0, 0)
+	partFee := s.Pricing.GetRegion(s.Spec.Source.Region).ComputeStoreCost(1, 0, 0)
 	for _, destination := range s.Spec.Destinations {
 		usage := bucketusage.EstimatePartUsage(1, storeurl.GetFeatures(destination.Url).HasPartRecords)
-		partFee += s.Terms.GetRegion(destination.Region).ComputeStoreCost(usage.Reads, usage.Writes, 0)
+		partFee += s.Pricing.GetRegion(destination.Region).ComputeStoreCost(usage.Reads, usage.Writes, 0)
 	}
 	return units.Bytes(math.Sqrt(float64(s.MaxCost)*float64(partFee)/lostPartCount) / bytePrice)
 }

@@ -102,7 +102,7 @@ func (c *Cap) IsBudgetRemainder() bool {
 // SetDerivedAmount gives a job without --max-cost its cap.
 func (c *Cap) SetDerivedAmount(maxCost units.Money) {
 	c.record.Job.MaxCostNanodollars = int64(maxCost)
-	c.checkpoint.RequireMark()
+	c.checkpoint.RequireLimitRecord()
 }
 
 // Renew sets the cap of a job that is resumed. If requested is nil, it undoes the effect of ReserveBudget.
@@ -128,8 +128,9 @@ func (c *Cap) CoverForfeit() (isRaised bool) {
 	return true
 }
 
-// HideUnmarkedAmount removes a derived cap from view until a mark records it, because a rollback would derive another.
-func (c *Cap) HideUnmarkedAmount(view *hopcopyv1.Job) *hopcopyv1.Job {
+// HideUnrecordedAmount removes a derived cap from view until a limit record records it, because a rollback would derive
+// another.
+func (c *Cap) HideUnrecordedAmount(view *hopcopyv1.Job) *hopcopyv1.Job {
 	if c.record.Job.Spec.MaxCostNanodollars == nil && c.checkpoint.Durable.MaxCost == 0 {
 		view.MaxCostNanodollars = 0
 	}

@@ -24,9 +24,9 @@ func (j *Job) listDestinationProgress(pass *wire.PassProgress) []*hopcopyv1.Dest
 		} else {
 			progress.Written = nil
 		}
-		isFromMark := pass == j.Progress.PreviousPass && totals.Counts != nil && totals.ListedCounts == nil
+		isFromLimitRecord := pass == j.Progress.PreviousPass && totals.Counts != nil && totals.ListedCounts == nil
 		if hasEndedIncomplete(j.Record.Job) {
-			progress.HasInexactCounts = len(totals.InterruptedCounts) > 0 || isFromMark
+			progress.HasInexactCounts = len(totals.InterruptedCounts) > 0 || isFromLimitRecord
 			indexes := slices.AppendSeq(slices.Clone(totals.RecountedSegments), maps.Keys(totals.InterruptedCounts))
 			slices.Sort(indexes)
 			progress.InterruptedSegments = slices.Compact(indexes)

@@ -44,7 +44,7 @@ func TestReportedForfeitSurvivesARollback(t *testing.T) {
 	s.requireEnd(done)
 }
 
-func TestDerivedCapIsReportedOnceAMarkRecordsIt(t *testing.T) {
+func TestDerivedCapIsReportedOnceALimitRecordRecordsIt(t *testing.T) {
 	for name, floorGbps := range map[string]float64{"admitted": 1, "refused": 1000} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, 100*units.GB, 2)
@@ -67,7 +67,7 @@ func TestDerivedCapIsReportedOnceAMarkRecordsIt(t *testing.T) {
 	}
 }
 
-func TestFinishTasksWaitUntilAMarkRecordsTheOutcome(t *testing.T) {
+func TestFinishTasksWaitUntilALimitRecordRecordsTheOutcome(t *testing.T) {
 	for _, outcome := range []hopcopyv1.JobState{done, canceled} {
 		t.Run(outcome.Name(), func(t *testing.T) {
 			s := newScenario(t, 10*units.GB, 2)
@@ -79,7 +79,7 @@ func TestFinishTasksWaitUntilAMarkRecordsTheOutcome(t *testing.T) {
 			s.waitForPhase(wire.JobPhase_JOB_PHASE_FINISH)
 			s.IsWorkStoreReadOnly = true
 			s.RunFor(2 * time.Second)
-			require.NotEqual(t, outcome, s.Marks[s.id].Outcome)
+			require.NotEqual(t, outcome, s.LimitRecords[s.id].Outcome)
 			require.Zero(t, s.data.FinishedMask, "a rollback would continue the pass at a fenced destination")
 
 			s.IsWorkStoreReadOnly = false
@@ -126,12 +126,12 @@ func TestRestoredWorkStoreForfeitsTheCapOfAnUnfinishedJob(t *testing.T) {
 				require.NoError(t, s.Machine.PauseJob(s.id))
 				s.requireEnd(paused)
 			}
-			records, marks := maps.Clone(s.Records), maps.Clone(s.Marks)
+			records, limitRecords := maps.Clone(s.Records), maps.Clone(s.LimitRecords)
 			require.NoError(t, s.Machine.ResumeJob(s.id, nil))
 			s.RunUntil(func() bool { return units.Bytes(s.data.SentBytes) >= 80*units.GB })
 			s.KillAllProcesses(time.Minute)
 			s.Records = records
-			s.RestoreWorkStore(marks)
+			s.RestoreWorkStore(limitRecords)
 			s.RunFor(2 * time.Minute)
 			job := s.requireEnd(paused)
 			require.Equal(t, job.MaxCostNanodollars, job.SpentNanodollars)
@@ -144,7 +144,7 @@ func TestRestoredWorkStoreForfeitsTheCapOfAnUnfinishedJob(t *testing.T) {
 func TestCopiedWorkStoreCostsNothingIfTheGatewaysConfirmTheRecords(t *testing.T) {
 	s := newScenario(t, 100*units.GB, 1.3)
 	s.startJob(2 * time.Second)
-	s.RestoreWorkStore(s.Marks)
+	s.RestoreWorkStore(s.LimitRecords)
 	s.KillLeader(time.Second)
 	require.InEpsilon(t, s.requireEnd(done).SpentNanodollars, s.Provider.ComputeBill(s.id), 0.01)
 }
@@ -163,7 +163,7 @@ func TestCancelAfterTheLossOfTheWorkStoreRentsNoVM(t *testing.T) {
 					g.Terminate()
 				}
 			}
-			s.RestoreWorkStore(map[string]*wire.Mark{})
+			s.RestoreWorkStore(map[string]*wire.SpendLimitRecord{})
 			s.ElectLeader()
 			bill, startCount := s.Provider.ComputeBill(s.id), len(s.Provider.UsedIDs)
 
@@ -184,7 +184,7 @@ func TestLostWorkStoreForfeitsTheCapOfAPausedJobOnce(t *testing.T) {
 			s.startJob(2 * time.Second)
 			require.NoError(t, s.Machine.PauseJob(s.id))
 			maxCost := s.requireEnd(paused).MaxCostNanodollars
-			s.RestoreWorkStore(map[string]*wire.Mark{})
+			s.RestoreWorkStore(map[string]*wire.SpendLimitRecord{})
 			s.ElectLeader()
 			require.Equal(t, maxCost, s.requireEnd(paused).SpentNanodollars)
 
@@ -199,21 +199,21 @@ func TestLostWorkStoreForfeitsTheCapOfAPausedJobOnce(t *testing.T) {
 	}
 }
 
-func TestRestoredWorkStoreForfeitsTheCapOfAJobThatIsRebuiltFromItsMark(t *testing.T) {
+func TestRestoredWorkStoreForfeitsTheCapOfAJobThatIsRebuiltFromItsLimitRecord(t *testing.T) {
 	s := newScenario(t, 100*units.GB, 2)
 	s.startJob(2 * time.Second)
-	marks := maps.Clone(s.Marks)
+	limitRecords := maps.Clone(s.LimitRecords)
 	s.RunUntil(func() bool { return units.Bytes(s.data.SentBytes) >= 80*units.GB })
 	s.KillAllProcesses(time.Minute)
 	s.RestoreBackup(map[string][]byte{})
-	s.RestoreWorkStore(marks)
+	s.RestoreWorkStore(limitRecords)
 	job := s.requireEnd(paused)
 	require.Equal(t, job.MaxCostNanodollars, job.SpentNanodollars)
 }
 
 func TestJobThatIsSubmittedAfterALossOfTheWorkStoreKeepsItsCap(t *testing.T) {
 	s := newScenario(t, 100*units.GB, 2)
-	s.RestoreWorkStore(map[string]*wire.Mark{})
+	s.RestoreWorkStore(map[string]*wire.SpendLimitRecord{})
 	s.ElectLeader()
 	s.startJob(2 * time.Second)
 	s.KillAllProcesses(time.Second)
@@ -221,15 +221,15 @@ func TestJobThatIsSubmittedAfterALossOfTheWorkStoreKeepsItsCap(t *testing.T) {
 	s.requireEnd(done)
 }
 
-func TestJobWithoutItsMarkContinuesIfItsGatewaysConfirmTheRecords(t *testing.T) {
+func TestJobWithoutItsLimitRecordContinuesIfItsGatewaysConfirmTheRecords(t *testing.T) {
 	s := newScenario(t, 100*units.GB, 2)
 	s.startJob(2 * time.Second)
 	s.KillLeader(time.Second)
-	s.RestoreWorkStore(map[string]*wire.Mark{})
+	s.RestoreWorkStore(map[string]*wire.SpendLimitRecord{})
 	s.requireEnd(done)
 }
 
-func TestJobWhoseFirstMarkWasNeverWrittenContinuesUnderItsCap(t *testing.T) {
+func TestJobWhoseFirstLimitRecordWasNeverWrittenContinuesUnderItsCap(t *testing.T) {
 	s := newScenario(t, 100*units.GB, 2)
 	s.IsWorkStoreReadOnly = true
 	s.startJob(0)
@@ -248,12 +248,12 @@ func TestUndeclaredRollbackOfTheWorkStoreAndTheStateForgetsTheLaterSpend(t *test
 	s := newViolatingScenario(t, `spend fell|the bill \d+ exceeds`)
 	s.data, s.spec = s.addDataset(100*units.GB, 200, computeCap(100*units.GB, 1.3))
 	s.startJob(2 * time.Second)
-	records, marks := maps.Clone(s.Records), maps.Clone(s.Marks)
+	records, limitRecords := maps.Clone(s.Records), maps.Clone(s.LimitRecords)
 	s.RunUntil(func() bool { return units.Bytes(s.data.SentBytes) >= 80*units.GB })
 	reportedSpend := s.Jobs[s.id].SpentNanodollars
 	s.KillAllProcesses(time.Second)
 	s.RestoreBackup(records)
-	s.Marks = marks
+	s.LimitRecords = limitRecords
 	job := s.requireEnd(done)
 	require.Less(t, job.SpentNanodollars, reportedSpend)
 	require.Greater(t, s.Provider.ComputeBill(s.id), job.SpentNanodollars)

@@ -17,14 +17,14 @@ import (
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// ReadMarks returns the newest spend mark of each job in a work store. It needs no coordinator.
-func ReadMarks(ctx context.Context, workStoreURL string) ([]*wire.Mark, error) {
+// ReadLimitRecords returns the newest spend limit record of each job in a work store. It needs no coordinator.
+func ReadLimitRecords(ctx context.Context, workStoreURL string) ([]*wire.SpendLimitRecord, error) {
 	work, err := openWorkStore(ctx, workStoreURL)
 	if err != nil {
 		return nil, err
 	}
 	defer work.Close()
-	return work.readMarks(ctx, func(string, uint64) *wire.Mark { return nil })
+	return work.readLimitRecords(ctx, func(string, uint64) *wire.SpendLimitRecord { return nil })
 }
 
 // CheckWorkStoreOwner fails if a cluster other than clusterID has claimed the work store.
@@ -38,31 +38,31 @@ func CheckWorkStoreOwner(ctx context.Context, workStoreURL, clusterID string) er
 	return err
 }
 
-// WriteFinalMarks supersedes the newest mark of each of jobs that has stopped in another state than the mark's.
-// No coordinator may be using the work store.
-func WriteFinalMarks(ctx context.Context, workStoreURL string, jobs ...*hopcopyv1.Job) error {
+// WriteFinalLimitRecords supersedes the newest limit record of each of jobs that has stopped in another state than the
+// limit record's. No coordinator may be using the work store.
+func WriteFinalLimitRecords(ctx context.Context, workStoreURL string, jobs ...*hopcopyv1.Job) error {
 	work, err := openWorkStore(ctx, workStoreURL)
 	if err != nil {
 		return err
 	}
 	defer work.Close()
-	marks, err := work.readMarks(ctx, func(string, uint64) *wire.Mark { return nil })
+	limitRecords, err := work.readLimitRecords(ctx, func(string, uint64) *wire.SpendLimitRecord { return nil })
 	if err != nil {
 		return err
 	}
-	for _, mark := range marks {
-		index := slices.IndexFunc(jobs, func(job *hopcopyv1.Job) bool { return job.GetId() == mark.Job.Id })
-		if index < 0 || jobs[index].GetState().IsActive() || jobs[index].GetState() == mark.Job.State {
+	for _, limitRecord := range limitRecords {
+		index := slices.IndexFunc(jobs, func(job *hopcopyv1.Job) bool { return job.GetId() == limitRecord.Job.Id })
+		if index < 0 || jobs[index].GetState().IsActive() || jobs[index].GetState() == limitRecord.Job.State {
 			continue
 		}
 		job := proto.CloneOf(jobs[index])
 		job.Events, job.Plan, job.AdmittedPlan = nil, nil, nil
-		mark.Sequence++
-		mark.Job = job
-		mark.Amount = max(job.SpentNanodollars, job.CommittedNanodollars)
-		mark.Outcome = job.State
-		mark.StopCause = wire.StopCause_STOP_CAUSE_UNSPECIFIED // A restore derives it from the job's reason.
-		if err := work.writeMark(ctx, mark); err != nil {
+		limitRecord.Sequence++
+		limitRecord.Job = job
+		limitRecord.Amount = max(job.SpentNanodollars, job.CommittedNanodollars)
+		limitRecord.Outcome = job.State
+		limitRecord.StopCause = wire.StopCause_STOP_CAUSE_UNSPECIFIED // A restore derives it from the job's reason.
+		if err := work.writeLimitRecord(ctx, limitRecord); err != nil {
 			return err
 		}
 	}
@@ -74,7 +74,7 @@ func ListWorkDirectories() []string {
 	return []string{
 		path.Dir(manifest.FormatJobDirectory("")),
 		path.Dir(keylist.FormatDirectory(&hopcopyv1.ListReference{})),
-		markDirectory,
+		limitRecordDirectory,
 		probeDirectory,
 		claimDirectory,
 		identity.MountDirectory,

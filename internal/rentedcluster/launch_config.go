@@ -31,8 +31,8 @@ import (
 const (
 	// Command is the hidden subcommand that runs Serve.
 	Command = "rented-coordinator"
-	// handoffTimeout covers a boot, and the upload of the binary at 0.5 Mbit/s.
-	handoffTimeout = 15 * time.Minute
+	// launchTimeout covers a boot, and the upload of the binary at 0.5 Mbit/s.
+	launchTimeout = 15 * time.Minute
 	// exchangeTimeout bounds one connection attempt or one short exchange with the VM.
 	exchangeTimeout = 10 * time.Second
 	// identityInterval is the time between the lines with which a VM states its identity.
@@ -47,8 +47,8 @@ var (
 
 var errOtherPeer = errors.New("the peer is not the rented VM")
 
-// A handoff is all that a coordinator's VM is told. It stays in that VM's memory.
-type handoff struct {
+// A launchConfig is all that a coordinator's VM is told. It stays in that VM's memory.
+type launchConfig struct {
 	Settings    Settings
 	Supervision machine.Supervision
 	// PendingEvents, ExternalSpend and ExternalEndedJobIDs are as in funding.CoordinatorRental.
@@ -72,7 +72,7 @@ type handoff struct {
 	LostName string
 }
 
-func (h *handoff) isStandby() bool { return h.Predecessor.Name != "" }
+func (h *launchConfig) isStandby() bool { return h.Predecessor.Name != "" }
 
 // buildCoordinatorRequest returns the request of a VM in regionName, without its name and its termination time.
 func buildCoordinatorRequest(
@@ -81,7 +81,7 @@ func buildCoordinatorRequest(
 	var script strings.Builder
 	err := bootScript.Execute(&script, map[string]any{
 		"Port": cloud.CoordinatorPort, "Size": len(binary.Compressed), "SHA256": binary.SHA256, "Command": Command,
-		"TimeoutSeconds": handoffTimeout.Seconds(), "JoinToken": joinToken,
+		"TimeoutSeconds": launchTimeout.Seconds(), "JoinToken": joinToken,
 		"CertificatePEM": string(authority.CertificatePEM()), "PowersOff": driver.DeletesHaltedVMs(),
 	})
 	provider, region := cloud.SplitRegion(regionName)
@@ -130,12 +130,12 @@ func sendMessage(ctx context.Context, address string, tlsConfig *tls.Config, mes
 	})
 }
 
-// sendHandoff gives the booting vm its binary, and then content if it has joinToken and the key on its console.
-func sendHandoff(ctx context.Context, credentials *pki.Credentials, joinToken string, binary *cloud.Binary,
-	content handoff, driver cloud.Driver, vm cloud.VM,
+// sendLaunchConfig gives the booting vm its binary, and then content if it has joinToken and the key on its console.
+func sendLaunchConfig(ctx context.Context, credentials *pki.Credentials, joinToken string, binary *cloud.Binary,
+	content launchConfig, driver cloud.Driver, vm cloud.VM,
 ) error {
 	deadline := content.Credentials.limitByExpiry(content.TerminationTime)
-	ctx, cancel := context.WithTimeout(ctx, min(handoffTimeout, time.Until(deadline)))
+	ctx, cancel := context.WithTimeout(ctx, min(launchTimeout, time.Until(deadline)))
 	defer cancel()
 	encoded, err := json.Marshal(content)
 	if err := cmp.Or(err, sendMessage(ctx, content.Address, nil, binary.Compressed)); err != nil {
@@ -155,9 +155,13 @@ func sendHandoff(ctx context.Context, credentials *pki.Credentials, joinToken st
 	return sendMessage(ctx, content.Address, tlsConfig, encoded)
 }
 
-// receiveHandoff accepts one handoff from a client of the cluster. joinCredentials is as in the boot script.
+// receiveLaunchConfig accepts one launchConfig from a client of the cluster. joinCredentials is as in the boot script.
 // Until then, it prints the identity of its key on console.
-func receiveHandoff(ctx context.Context, joinCredentials string, console io.Writer) (content handoff, _ error) {
+func receiveLaunchConfig(
+	ctx context.Context,
+	joinCredentials string,
+	console io.Writer,
+) (content launchConfig, _ error) {
 	joinToken, certificatePEM, _ := strings.Cut(joinCredentials, "\n")
 	publicKey, key, _ := ed25519.GenerateKey(nil) // The default random source does not fail.
 	subject := &x509.Certificate{Subject: pkix.Name{CommonName: computeTokenProof(joinToken, publicKey)}}
@@ -176,7 +180,7 @@ func receiveHandoff(ctx context.Context, joinCredentials string, console io.Writ
 		return content, err
 	}
 	defer listener.Close()
-	ctx, cancel := context.WithTimeout(ctx, handoffTimeout)
+	ctx, cancel := context.WithTimeout(ctx, launchTimeout)
 	defer cancel()
 	context.AfterFunc(ctx, func() { listener.Close() })
 	go concurrent.PollUntil(ctx, identityInterval, func() bool {

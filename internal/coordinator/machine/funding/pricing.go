@@ -18,8 +18,8 @@ const (
 	cleanupRequestCount = 32
 )
 
-// Terms are the conditions on which all jobs of a cluster rent gateways.
-type Terms struct {
+// RentalPricing holds the prices and leases at which all jobs of a cluster rent gateways.
+type RentalPricing struct {
 	network *profile.Profile
 	// Lease is the usual prepaid VM time. If isLeaseFixed, every lease has that length.
 	Lease        time.Duration
@@ -30,35 +30,36 @@ type Terms struct {
 	rental       Rental
 }
 
-// NewTerms returns the terms of a cluster. A fixedLease of zero derives leases from the boot time and the slack.
-func NewTerms(network *profile.Profile, fixedLease time.Duration) *Terms {
-	terms := &Terms{network: network, Lease: fixedLease, isLeaseFixed: fixedLease > 0}
-	if !terms.isLeaseFixed {
-		terms.Lease = quote.ChooseLease(network)
+// NewRentalPricing returns the pricing of a cluster. A fixedLease of zero derives leases from the boot time and the
+// slack.
+func NewRentalPricing(network *profile.Profile, fixedLease time.Duration) *RentalPricing {
+	pricing := &RentalPricing{network: network, Lease: fixedLease, isLeaseFixed: fixedLease > 0}
+	if !pricing.isLeaseFixed {
+		pricing.Lease = quote.ChooseLease(network)
 	}
-	terms.ControlPrice = network.HighestPrice(profile.ControlRegion)
-	allowance := terms.ControlPrice.ComputeCost(allowanceBytes)
-	terms.Allowances = ledger.Allowances{Control: allowance, Closing: allowance}
-	return terms
+	pricing.ControlPrice = network.HighestPrice(profile.ControlRegion)
+	allowance := pricing.ControlPrice.ComputeCost(allowanceBytes)
+	pricing.Allowances = ledger.Allowances{Control: allowance, Closing: allowance}
+	return pricing
 }
 
-// CoverFilters returns the terms of a job whose gateways receive the destination filters of spec.
-func (t Terms) CoverFilters(spec *hopcopyv1.JobSpec) *Terms {
+// CoverFilters returns the pricing of a job whose gateways receive the destination filters of spec.
+func (t RentalPricing) CoverFilters(spec *hopcopyv1.JobSpec) *RentalPricing {
 	t.Allowances.Filter = t.ControlPrice.ComputeCost(quote.ComputeFilterTraffic(spec))
 	return &t
 }
 
-// SelectVMTypes returns the terms of a job that rents other VM types in the regions that types names.
-func (t Terms) SelectVMTypes(types map[string]string) *Terms {
+// SelectVMTypes returns the pricing of a job that rents other VM types in the regions that types names.
+func (t RentalPricing) SelectVMTypes(types map[string]string) *RentalPricing {
 	t.network = t.network.SelectVMTypes(types)
 	return &t
 }
 
 // GetProfile returns the profile, with the selected VM types.
-func (t *Terms) GetProfile() *profile.Profile { return t.network }
+func (t *RentalPricing) GetProfile() *profile.Profile { return t.network }
 
 // GetRegion returns the named region. One that has left the profile has no VMs.
-func (t *Terms) GetRegion(name string) profile.Region {
+func (t *RentalPricing) GetRegion(name string) profile.Region {
 	region, err := t.network.LookupRegion(name)
 	if err != nil {
 		return profile.Region{Name: name}
@@ -67,13 +68,13 @@ func (t *Terms) GetRegion(name string) profile.Region {
 }
 
 // ComputeOpeningCost returns what starting one gateway in region commits.
-func (t *Terms) ComputeOpeningCost(region string) units.Money {
+func (t *RentalPricing) ComputeOpeningCost(region string) units.Money {
 	lease, allowances := t.chooseVMTerms(region, 0)
 	return ledger.ComputeOpeningCost(t.GetRegion(region), lease, allowances)
 }
 
 // computeRentalCost returns the cost of one gateway in each distinct region and a few store requests.
-func (t *Terms) computeRentalCost(regions []string) (cost units.Money) {
+func (t *RentalPricing) computeRentalCost(regions []string) (cost units.Money) {
 	for index, region := range regions {
 		cost += t.GetRegion(region).ComputeStoreCost(0, cleanupRequestCount, 0)
 		if !slices.Contains(regions[:index], region) {
@@ -84,13 +85,13 @@ func (t *Terms) computeRentalCost(regions []string) (cost units.Money) {
 }
 
 // computeCleanupCost returns what a cancel needs after the job has paused.
-func (t *Terms) computeCleanupCost(spec *hopcopyv1.JobSpec) units.Money {
+func (t *RentalPricing) computeCleanupCost(spec *hopcopyv1.JobSpec) units.Money {
 	return t.computeRentalCost(spec.ListDestinationRegions())
 }
 
 // computeReleaseCost bounds the store requests that release the claims of a listing.
-// It is part of Restart.EstimateFinishCost, which each stated cap includes.
-func (t *Terms) computeReleaseCost(spec *hopcopyv1.JobSpec) (cost units.Money) {
+// It is part of RestartCostModel.EstimateFinishCost, which each stated cap includes.
+func (t *RentalPricing) computeReleaseCost(spec *hopcopyv1.JobSpec) (cost units.Money) {
 	readCount, writeCount := quote.CountClaimRequests(spec)
 	for _, region := range spec.ListDestinationRegions() {
 		cost += t.GetRegion(region).ComputeStoreCost(readCount, writeCount, 0)
@@ -99,7 +100,7 @@ func (t *Terms) computeReleaseCost(spec *hopcopyv1.JobSpec) (cost units.Money) {
 }
 
 // ComputeCleanupMargin returns the part of the cleanup cost that the refund of the endpoints' leases does not cover.
-func (t *Terms) ComputeCleanupMargin(spec *hopcopyv1.JobSpec) units.Money {
+func (t *RentalPricing) ComputeCleanupMargin(spec *hopcopyv1.JobSpec) units.Money {
 	margin := t.computeCleanupCost(spec)
 	for _, region := range spec.ListEndpointRegions() {
 		margin -= t.GetRegion(region).VMPrice.ComputeCost(t.Lease) + t.Allowances.Sum()
@@ -108,6 +109,6 @@ func (t *Terms) ComputeCleanupMargin(spec *hopcopyv1.JobSpec) units.Money {
 }
 
 // ComputeMinBudget returns what a job needs to do anything at all.
-func (t *Terms) ComputeMinBudget(spec *hopcopyv1.JobSpec) units.Money {
+func (t *RentalPricing) ComputeMinBudget(spec *hopcopyv1.JobSpec) units.Money {
 	return t.computeRentalCost(spec.ListLocationRegions())
 }

@@ -7,23 +7,23 @@ import (
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// A holding is the state of a chunk at one gateway; see ChunkHolding.
-type holding struct {
+// A chunkState is the state of a chunk at one gateway; see ChunkState.
+type chunkState struct {
 	pendingMask, delayedMask, acknowledgedMask uint32
 	isRetained, isPartlySent                   bool
 	generation                                 uint32
 }
 
-func decodeHolding(encoded *wire.ChunkHolding) holding {
-	return holding{
+func decodeChunkState(encoded *wire.ChunkState) chunkState {
+	return chunkState{
 		pendingMask: encoded.GetPendingMask(), delayedMask: encoded.GetDelayedMask(),
 		acknowledgedMask: encoded.GetAcknowledgedMask(), generation: encoded.GetGeneration(),
 		isRetained: encoded.GetRetained(), isPartlySent: encoded.GetPartlySent(),
 	}
 }
 
-func (h holding) encode(chunkIDs *idSet) *wire.ChunkHolding {
-	return &wire.ChunkHolding{
+func (h chunkState) encode(chunkIDs *idSet) *wire.ChunkState {
+	return &wire.ChunkState{
 		ChunkIds:         encodeIDs(chunkIDs),
 		PendingMask:      h.pendingMask,
 		DelayedMask:      h.delayedMask,
@@ -34,8 +34,8 @@ func (h holding) encode(chunkIDs *idSet) *wire.ChunkHolding {
 	}
 }
 
-func (r *chunkRecord) buildHolding(now time.Time) holding {
-	state := holding{
+func (r *chunkRecord) buildChunkState(now time.Time) chunkState {
+	state := chunkState{
 		pendingMask:      r.handlingMask,
 		acknowledgedMask: r.acknowledgedMask,
 		isRetained:       r.retained != nil,
@@ -56,14 +56,14 @@ func (r *chunkRecord) buildHolding(now time.Time) holding {
 func (r *relay) handleStatusQuery(from gatewayKey, query *wire.StatusQuery) {
 	now := time.Now()
 	o := r.origins.ensureOrigin(from)
-	groups := idGroups[holding]{}
+	groups := idGroups[chunkState]{}
 	for missingMask, chunkIDs := range query.GetChunkIds() {
 		for chunkID := range iterateIDs(chunkIDs) {
 			// A faulty relay may have passed on a false watermark, which would make this gateway drop open chunks.
 			o.chunks.watermark = min(o.chunks.watermark, chunkID)
-			var state holding
+			var state chunkState
 			if record := o.chunks.records[chunkID]; record != nil {
-				state = record.buildHolding(now)
+				state = record.buildChunkState(now)
 				r.repeatAcknowledgements(o, record, missingMask)
 			}
 			groups.addID(state, chunkID)
@@ -71,7 +71,7 @@ func (r *relay) handleStatusQuery(from gatewayKey, query *wire.StatusQuery) {
 	}
 	report := &wire.StatusReport{Sequence: query.GetSequence()}
 	for state, chunkIDs := range groups {
-		report.Holdings = append(report.Holdings, state.encode(chunkIDs))
+		report.ChunkStates = append(report.ChunkStates, state.encode(chunkIDs))
 	}
 	for region, hop := range r.nextHops {
 		if hop.link.Health != transport.Flowing || hop.link.Unreachable {

@@ -12,8 +12,8 @@ import (
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// markedState is implemented by wire.JobRecord and wire.Mark.
-type markedState interface {
+// recordedState is implemented by wire.JobRecord and wire.SpendLimitRecord.
+type recordedState interface {
 	GetJob() *hopcopyv1.Job
 	GetOutcome() hopcopyv1.JobState
 	GetIsAdmitted() bool
@@ -21,7 +21,7 @@ type markedState interface {
 	GetPendingNotifications() [][]byte
 }
 
-func summarizeForMark(state markedState) funding.Summary {
+func summarizeForLimitRecord(state recordedState) funding.Summary {
 	view := state.GetJob()
 	return funding.Summary{
 		State: view.State, Outcome: state.GetOutcome(), Pass: view.Pass, MaxCost: units.Money(view.MaxCostNanodollars),
@@ -30,39 +30,41 @@ func summarizeForMark(state markedState) funding.Summary {
 	}
 }
 
-// maxUnmarkedBootCostShare is the part of a job's cost up to which the first leases of its VMs need no boot marks.
-const maxUnmarkedBootCostShare = 0.005
+// maxUnrecordedBootCostShare is the part of a job's cost up to which the first leases of its VMs need no boot limit
+// records.
+const maxUnrecordedBootCostShare = 0.005
 
-// areBootsMarked reports whether boots are so slow that a new leader does not wait for them, and the job so small that
-// its spend would not soon pass their leases.
-func areBootsMarked(j *job) bool {
+// areBootsRecorded reports whether boots are so slow that a new leader does not wait for them, and the job so small
+// that its spend would not soon pass their leases.
+func areBootsRecorded(j *job) bool {
 	if j.timers.Boot < startupGracePeriod {
 		return false
 	}
 	plan := j.record.Job.AdmittedPlan
 	var openingCost units.Money
 	for region, count := range plan.GetVms() {
-		openingCost += units.Money(count) * j.terms.ComputeOpeningCost(region)
+		openingCost += units.Money(count) * j.pricing.ComputeOpeningCost(region)
 	}
-	return openingCost >= units.Money(plan.GetCostNanodollars()).Scale(maxUnmarkedBootCostShare)
+	return openingCost >= units.Money(plan.GetCostNanodollars()).Scale(maxUnrecordedBootCostShare)
 }
 
-// requireBootMark asks for a mark once g spends more than its control allowance, unless one has followed its boot.
-func requireBootMark(j *job, g *fleet.Gateway, report *wire.Report) {
-	if g.IsBooting() && areBootsMarked(j) {
-		g.BootMarkSequence = j.checkpoint.Sequence
+// requireBootLimitRecord asks for a limit record once g spends more than its control allowance, unless one has followed
+// its boot.
+func requireBootLimitRecord(j *job, g *fleet.Gateway, report *wire.Report) {
+	if g.IsBooting() && areBootsRecorded(j) {
+		g.BootLimitRecordSequence = j.checkpoint.Sequence
 	}
-	if g.BootMarkSequence == j.checkpoint.Sequence && report.Spent > g.Record.Account.ControlAllowance {
-		g.BootMarkSequence = 0
-		j.markedBootCount++
+	if g.BootLimitRecordSequence == j.checkpoint.Sequence && report.Spent > g.Record.Account.ControlAllowance {
+		g.BootLimitRecordSequence = 0
+		j.recordedBootCount++
 	}
 }
 
-// emitMark adds the job's next spend mark to the output, if one is due.
-func emitMark(j *job) {
-	summary := summarizeForMark(j.record)
+// emitLimitRecord adds the job's next spend limit record to the output, if one is due.
+func emitLimitRecord(j *job) {
+	summary := summarizeForLimitRecord(j.record)
 	summary.LaunchCount = j.launchCount
-	summary.BootCount = j.markedBootCount
+	summary.BootCount = j.recordedBootCount
 	if !j.checkpoint.Update(j.budget, summary) {
 		return
 	}
@@ -78,17 +80,20 @@ func emitMark(j *job) {
 	if !j.isIdle() {
 		view.Bill = nil
 	}
-	j.cluster.output.Marks = append(j.cluster.output.Marks, buildMark(j, j.checkpoint.Sequence, j.checkpoint.Amount, view))
+	j.cluster.output.LimitRecords = append(
+		j.cluster.output.LimitRecords,
+		buildLimitRecord(j, j.checkpoint.Sequence, j.checkpoint.Amount, view),
+	)
 }
 
-func buildMark(j *job, sequence uint64, amount units.Money, view *hopcopyv1.Job) *wire.Mark {
+func buildLimitRecord(j *job, sequence uint64, amount units.Money, view *hopcopyv1.Job) *wire.SpendLimitRecord {
 	record := j.record
-	return &wire.Mark{
+	return &wire.SpendLimitRecord{
 		Sequence:               sequence,
 		Amount:                 int64(amount),
 		Job:                    view,
-		RemainingCost:          int64(describeRestart(j).ComputeRelistedWorkCost()),
-		StagedBytes:            int64(boundMarkedStagedBytes(j, amount)),
+		RemainingCost:          int64(buildRestartCostModel(j).ComputeRelistedWorkCost()),
+		StagedBytes:            int64(boundRecordedStagedBytes(j, amount)),
 		DestinationGateways:    listPossibleWriters(j),
 		SourceFingerprint:      getSourceFingerprint(j),
 		WorkStoreLossUnixNanos: j.progress.WorkStoreLossUnixNanos,
@@ -97,7 +102,7 @@ func buildMark(j *job, sequence uint64, amount units.Money, view *hopcopyv1.Job)
 		IsAdmitted:             record.IsAdmitted,
 		HasSourceRevisions:     record.HasSourceRevisions,
 		Outcome:                record.Outcome,
-		HasFinalMark:           j.checkpoint.CoversFinalMark,
+		HasFinalLimitRecord:    j.checkpoint.CoversFinalLimitRecord,
 		ReportedPass:           status.GetReportedPassNumber(record, j.progress),
 		FirstListingCost:       record.FirstListingCost,
 		StopCause:              status.ResolveStopCause(record, record.StopCause),
@@ -111,25 +116,26 @@ func buildMark(j *job, sequence uint64, amount units.Money, view *hopcopyv1.Job)
 	}
 }
 
-// HandleMarkResult applies the result of writing mark to the work store.
-func (m *Machine) HandleMarkResult(mark *wire.Mark, err error) {
-	if j, exists := m.cluster.jobsByID[mark.Job.Id]; exists {
-		markedCap := j.checkpoint.Durable.MaxCost
-		hadUnmarkedCommand := j.hasUnmarkedCommand()
-		j.checkpoint.ApplyResult(mark.Sequence, err)
+// HandleLimitRecordResult applies the result of writing limitRecord to the work store.
+func (m *Machine) HandleLimitRecordResult(limitRecord *wire.SpendLimitRecord, err error) {
+	if j, exists := m.cluster.jobsByID[limitRecord.Job.Id]; exists {
+		recordedCap := j.checkpoint.Durable.MaxCost
+		hadUnrecordedCommand := j.hasUnrecordedCommand()
+		j.checkpoint.ApplyResult(limitRecord.Sequence, err)
 		publishRecordedStop(j)
-		if j.checkpoint.Durable.MaxCost != markedCap || hadUnmarkedCommand || j.isStopUnrecorded() {
+		if j.checkpoint.Durable.MaxCost != recordedCap || hadUnrecordedCommand || j.isStopUnrecorded() {
 			j.storage.AddChanges(storage.Status)
 		}
 		j.needsReconcile = true
 	}
 }
 
-// LookupFinalMark returns the mark with the given sequence if the restored records show that it was issued after
-// its job finished, and otherwise nil. Such a mark need not be read from the work store for FinishRestore.
-func (m *Machine) LookupFinalMark(jobID string, sequence uint64) *wire.Mark {
+// LookupFinalLimitRecord returns the limit record with the given sequence if the restored records show that it was
+// issued after its job finished, and otherwise nil. Such a limit record need not be read from the work store for
+// FinishRestore.
+func (m *Machine) LookupFinalLimitRecord(jobID string, sequence uint64) *wire.SpendLimitRecord {
 	if m.IsRestoredInBatch(jobID) {
-		return &wire.Mark{Sequence: sequence, Job: &hopcopyv1.Job{Id: jobID}}
+		return &wire.SpendLimitRecord{Sequence: sequence, Job: &hopcopyv1.Job{Id: jobID}}
 	}
 	j, exists := m.cluster.jobsByID[jobID]
 	// Sequences follow the clock.
@@ -137,5 +143,5 @@ func (m *Machine) LookupFinalMark(jobID string, sequence uint64) *wire.Mark {
 		sequence < uint64(j.record.EndUnixNanos) {
 		return nil
 	}
-	return buildMark(j, sequence, j.checkpoint.Amount, j.record.Job)
+	return buildLimitRecord(j, sequence, j.checkpoint.Amount, j.record.Job)
 }
