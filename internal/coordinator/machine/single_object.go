@@ -3,7 +3,6 @@ package machine
 import "github.com/hopcopy/hopcopy/internal/job/selection"
 
 // convertToSingleObject restarts a job whose source is one file or object, which its client could not see.
-// See journal/bug-188-server-single-object-source.md.
 func convertToSingleObject(j *job) {
 	converted, err := selection.ConvertToSingleObject(j.getSpec())
 	if err != nil {

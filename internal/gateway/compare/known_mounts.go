@@ -25,7 +25,7 @@ const missingMountFailure = "the directory is empty, and was a mount point in an
 	"mount it again, remove it or exclude it"
 
 // knownMounts is the set of mounts that a source directory has used, as the listings of all jobs have recorded them in
-// the work store. A nil value is the empty set. It is safe for concurrent use. See journal/bug-295-remounted-source.md.
+// the work store. A nil value is the empty set. It is safe for concurrent use.
 type knownMounts struct {
 	*mountTracer
 	work      store.Metadata

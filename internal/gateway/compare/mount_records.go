@@ -15,7 +15,6 @@ import (
 
 // The mount directory of a source has an empty file for each mount that it has used. The absence of such a file proves
 // nothing, unless the directory also has the record of the receipt's job or a confirmation.
-// See journal/bug-295-remounted-source.md.
 const (
 	mountRecordPrefix  = "v1-"
 	jobRecordPrefix    = "job-v1-"

@@ -17,7 +17,7 @@ import (
 )
 
 // checkResumedDirectories asks for a new pass if the checkpoint is below a bare mount point or a dangling link. The
-// listing has passed that key, so it could not fail it. See journal/bug-327-resumed-in-missing-mount.md.
+// listing has passed that key, so it could not fail it.
 func (c *Config) checkResumedDirectories(ctx context.Context) error {
 	if c.knownMounts == nil {
 		return nil

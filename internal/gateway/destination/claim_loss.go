@@ -1,7 +1,7 @@
 package destination
 
 // A destination that is emptied or replaced during a pass loses its owner record, and the next write claims it again.
-// The rest of the pass still publishes objects, but cannot rely on those before. See journal/bug-349-replaced-disk.md.
+// The rest of the pass still publishes objects, but cannot rely on those before.
 
 import (
 	"context"

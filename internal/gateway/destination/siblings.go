@@ -24,7 +24,7 @@ import (
 
 // The sentinels of a directory fail together. A task records a failure before it reads the receipts of the siblings,
 // and reads the failures after it has written its receipts, so of two concurrent tasks at least one sees the other.
-// See journal/bug-064-sibling-sentinel.md. The records are below receipt.ExpectationDirectory:
+// The records are below receipt.ExpectationDirectory:
 //
 //	JOB/siblings/HASH-PASS         the first sentinel that has failed in that pass, in the directory with that hash
 //	JOB/siblings/HASH-PASS-final   the same, if a sibling had a receipt

@@ -1,7 +1,7 @@
 package source
 
 // Inode numbers do not show that two devices, or two machines, have one file system. The source therefore looks for
-// files that the destination creates. See journal/bug-017-second-mount.md.
+// files that the destination creates.
 
 import (
 	"context"

@@ -2,7 +2,7 @@ package bucket
 
 // An S3 ETag depends only on the content and its number of parts. A DELETE that is still in flight would therefore
 // remove an equal object that is published after it. So a deletion is recorded until each of its requests has been
-// answered, and a key with a record is published in another number of parts. See journal/bug-003-delayed-deletion.md.
+// answered, and a key with a record is published in another number of parts.
 
 import (
 	"context"
