@@ -38,8 +38,8 @@ func newBucketCluster(t *testing.T) *cluster {
 // startBucketServer makes a bucket the region's store in later transfers. It must precede startNodes.
 func (c *cluster) startBucketServer(scheme, region string) {
 	_, name, _ := strings.Cut(region, ":")
-	c.bucketServers[region] = bucketserver.StartForTest(c.t, scheme, name, sessionWrapper...)
-	c.cli.Environment = append(c.cli.Environment, c.bucketServers[region].ListEnvironment()...)
+	c.bucketServers[region] = bucketserver.StartForTest(c.T, scheme, name, sessionWrapper...)
+	c.CLI.Environment = append(c.CLI.Environment, c.bucketServers[region].ListEnvironment()...)
 }
 
 // syncToBucket makes bucket the store that jobs read. rclone updates it after each edit.
@@ -53,9 +53,9 @@ func (s *source) syncToBucket(ctx context.Context, server *bucketserver.Server, 
 }
 
 func (c *cluster) createBucket(server *bucketserver.Server, name string) store {
-	require.NoError(c.t, server.CreateBucket(c.ctx, name))
-	bucket, err := server.OpenBucket(c.ctx, name)
-	require.NoError(c.t, err)
+	require.NoError(c.T, server.CreateBucket(c.Ctx, name))
+	bucket, err := server.OpenBucket(c.Ctx, name)
+	require.NoError(c.T, err)
 	return store{server.Scheme + "://" + name, &bucketScanner{bucket: bucket}}
 }
 

@@ -4,7 +4,6 @@ package audit
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -44,10 +43,7 @@ var destinationRegions = []string{westRegion, eastRegion}
 
 // cluster is the local cluster of one scenario.
 type cluster struct {
-	t      *testing.T
-	ctx    context.Context
-	cli    harness.CLI
-	root   string
+	harness.Fixture
 	random *rand.Rand
 	// profileFlags select the scenario's profile in a command that plans or starts the cluster.
 	profileFlags []string
@@ -65,25 +61,24 @@ func newClusterWithBootTime(t *testing.T, maxVMs int, bootTime time.Duration) *c
 		t.Skip("the audit needs -seed")
 	}
 	t.Parallel()
-	ctx, cancel := context.WithTimeout(context.Background(), scenarioTimeout+maxBootCount*bootTime)
 	c := &cluster{
-		t: t, ctx: ctx, root: t.TempDir(), random: newRandom(t.Name()), bucketServers: map[string]*bucketserver.Server{},
+		Fixture: harness.NewFixture(t, *binaryPath, scenarioTimeout+maxBootCount*bootTime),
+		random:  newRandom(t.Name()), bucketServers: map[string]*bucketserver.Server{},
 	}
-	c.cli = harness.CLI{Binary: *binaryPath, StateDirectory: filepath.Join(c.root, "state")}
+	c.PollInterval = pollInterval
 	c.writeProfile(maxVMs, bootTime)
 	t.Cleanup(func() {
-		defer cancel()
-		assert.NoError(t, c.cli.StopCluster())
-		assert.Empty(t, c.cli.KillProcesses(), "nodes that run after cluster down")
+		assert.Empty(t, c.CLI.KillProcesses(), "nodes that run after cluster down")
 		if t.Failed() && *recordDirectory != "" {
-			assert.NoError(t, os.CopyFS(c.getRecordPath("logs"), os.DirFS(filepath.Join(c.cli.StateDirectory, "logs"))))
+			assert.NoError(t, os.CopyFS(c.getRecordPath("logs"), os.DirFS(filepath.Join(c.CLI.StateDirectory, "logs"))))
 		}
 	})
+	c.UseLocalCluster() // Its cleanup runs first.
 	return c
 }
 
 func (c *cluster) getRecordPath(name string) string {
-	return filepath.Join(cmp.Or(*recordDirectory, c.root), fmt.Sprint(c.t.Name(), "-", *seed), name)
+	return filepath.Join(cmp.Or(*recordDirectory, c.Root), fmt.Sprint(c.T.Name(), "-", *seed), name)
 }
 
 // writeProfile writes a cloud in which the source's direct links are slow and expensive.
@@ -114,38 +109,30 @@ func (c *cluster) writeProfile(maxVMs int, bootTime time.Duration) {
 		}
 		link.RTT = time.Duration(5+c.random.IntN(100)) * time.Millisecond
 	}
-	directory := c.t.TempDir()
-	require.NoError(c.t, mesh.BuildProfile().Save(directory))
+	directory := c.T.TempDir()
+	require.NoError(c.T, mesh.BuildProfile().Save(directory))
 	c.profileFlags = []string{"--profile", directory, "--scale", "0.0015"}
-}
-
-func (c *cluster) runCommand(expectedExitCode int, arguments ...string) harness.Result {
-	result := c.cli.RunCommand(c.ctx, arguments...)
-	require.Equal(c.t, expectedExitCode, result.ExitCode, "%q printed:\n%s%s", arguments, result.Stdout, result.Stderr)
-	return result
 }
 
 // startNodes starts the cluster, or restarts its exited processes.
 func (c *cluster) startNodes(coordinatorCount int) {
 	flags := slices.Concat([]string{"--coordinators", strconv.Itoa(coordinatorCount)}, c.profileFlags, c.startFlags)
-	require.NoError(c.t, c.cli.StartCluster(c.ctx, flags...))
+	c.StartCluster(flags...)
 }
 
 func (c *cluster) setLink(src, dst string, flags ...string) {
 	c.logFault("link %s %s %s", src, dst, flags)
-	require.NoError(c.t, c.cli.ChangeLink(c.ctx, src, dst, flags...))
+	require.NoError(c.T, c.CLI.ChangeLink(c.Ctx, src, dst, flags...))
 }
 
 // signalNode sends signal to a random matching node. It returns the node's PID, or 0 if none matches.
 func (c *cluster) signalNode(signal syscall.Signal, isMatch func(harness.Node) bool) int {
-	status, err := harness.FetchDocument[harness.Status](c.ctx, c.cli, "cluster", "status")
-	require.NoError(c.t, err)
-	nodes := slices.DeleteFunc(status.Nodes, func(node harness.Node) bool { return !isMatch(node) })
+	nodes := slices.DeleteFunc(c.GetStatus().Nodes, func(node harness.Node) bool { return !isMatch(node) })
 	if len(nodes) == 0 {
 		return 0
 	}
 	node := nodes[c.random.IntN(len(nodes))]
-	if c.cli.SignalProcess(node.PID, signal) {
+	if c.CLI.SignalProcess(node.PID, signal) {
 		c.logFault("%s in %s: %v", node.ID, node.Region, signal)
 	}
 	return node.PID
@@ -155,13 +142,13 @@ func (c *cluster) signalNode(signal syscall.Signal, isMatch func(harness.Node) b
 func (c *cluster) freezeNode(isMatch func(harness.Node) bool) {
 	pid := c.signalNode(syscall.SIGSTOP, isMatch)
 	time.AfterFunc(time.Duration(4000+c.random.IntN(4000))*time.Millisecond, func() {
-		c.cli.SignalProcess(pid, syscall.SIGCONT)
+		c.CLI.SignalProcess(pid, syscall.SIGCONT)
 	})
 }
 
 func (c *cluster) killAllNodes() {
 	c.logFault("every node: killed")
-	c.cli.KillProcesses()
+	c.CLI.KillProcesses()
 }
 
 // listNodeFaults returns functions that each inject one fault into a cluster of three coordinators.
@@ -177,7 +164,7 @@ func (c *cluster) listNodeFaults() []func() {
 }
 
 func (c *cluster) logFault(format string, arguments ...any) {
-	c.t.Log("fault at", time.Now().Format("15:04:05.000"), fmt.Sprintf(format, arguments...))
+	c.T.Log("fault at", time.Now().Format("15:04:05.000"), fmt.Sprintf(format, arguments...))
 }
 
 func isLeader(node harness.Node) bool { return node.Leader }
@@ -189,15 +176,15 @@ func matchRegions(regions ...string) func(harness.Node) bool {
 // waitForJobProgress waits until a destination has the given fraction of the bytes that it lacked, or the job has
 // stopped.
 func (c *cluster) waitForJobProgress(jobID string, fraction float64) {
-	harness.WaitUntil(c.ctx, c.t, scanInterval, "the job progresses", func() bool {
-		job := harness.RequireDocument[harness.Job](c.ctx, c.t, c.cli, 0, "job", "status", jobID)
+	harness.WaitUntil(c.Ctx, c.T, scanInterval, "the job progresses", func() bool {
+		job := c.GetJob(jobID)
 		return hasProgressed(&job, fraction)
 	})
 }
 
 // listFailedKeys returns the keys that the job's report names as failed in region.
 func (c *cluster) listFailedKeys(jobID, region string) (keys []string) {
-	report := harness.RequireDocument[struct{ Objects []reportRow }](c.ctx, c.t, c.cli, 0, "job", "report", jobID)
+	report := harness.RequireDocument[struct{ Objects []reportRow }](c, 0, "job", "report", jobID)
 	for _, row := range report.Objects {
 		if row.Region == region && row.Status == "failed" {
 			keys = append(keys, row.Key)

@@ -36,7 +36,7 @@ func runReuse(c *cluster) {
 		c.killNodesDuring(x)
 		c.startNodes(3)
 		if job := x.completeJob(); week == 0 {
-			assert.Positive(c.t, job.Destinations[0].ObjectsReused)
+			assert.Positive(c.T, job.Destinations[0].ObjectsReused)
 		}
 	}
 }

@@ -32,14 +32,14 @@ const (
 
 // queryDocument runs a command with --json, and checks its exit code and the presence of the fields.
 func (c *cluster) queryDocument(expectedExitCode int, fields string, arguments ...string) (document map[string]any) {
-	result := c.runCommand(expectedExitCode, append(arguments, "--json")...)
-	require.NoError(c.t, json.Unmarshal([]byte(result.Stdout), &document), "%q printed %q", arguments, result.Stdout)
+	result := c.RequireExitCode(expectedExitCode, append(arguments, "--json")...)
+	require.NoError(c.T, json.Unmarshal([]byte(result.Stdout), &document), "%q printed %q", arguments, result.Stdout)
 	for path := range strings.FieldsSeq(fields) {
 		field, elementField, isArray := strings.Cut(path, ".")
-		if assert.Contains(c.t, document, field, "%q", arguments) && isArray {
-			require.NotEmpty(c.t, document[field], "%s of %q", field, arguments)
+		if assert.Contains(c.T, document, field, "%q", arguments) && isArray {
+			require.NotEmpty(c.T, document[field], "%s of %q", field, arguments)
 			for _, element := range document[field].([]any) {
-				assert.Contains(c.t, element, elementField, "%s of %q", field, arguments)
+				assert.Contains(c.T, element, elementField, "%s of %q", field, arguments)
 			}
 		}
 	}
@@ -77,14 +77,14 @@ func TestPlanFollowsTheContract(t *testing.T) {
 		assert.NotContains(t, restricted["vms"], offshoreRegion)
 		assert.NotContains(t, restricted["vms"], spareRegion)
 	}
-	assert.NoDirExists(t, c.cli.StateDirectory, "plan needs no cluster")
+	assert.NoDirExists(t, c.CLI.StateDirectory, "plan needs no cluster")
 }
 
 func TestInvalidInputExitsWithTwo(t *testing.T) {
 	c := newCluster(t, 1)
 	sourcePath := t.TempDir()
 	replacer := strings.NewReplacer("SOURCE", "aws:us-east-1="+sourcePath, "DESTINATION",
-		"gcp:europe-west1="+filepath.Join(c.root, "copy"),
+		"gcp:europe-west1="+filepath.Join(c.Root, "copy"),
 		"PLAN", "plan --from aws:us-east-1 --to gcp:europe-west1")
 	for _, line := range []string{
 		"unknown", "job unknown", "job status", "verify", "cluster link * *",
@@ -100,7 +100,7 @@ func TestInvalidInputExitsWithTwo(t *testing.T) {
 		"cp SOURCE DESTINATION --max-cost -1",
 		"cp SOURCE DESTINATION --max-cost 1 --deny-region gcp:*", "cp SOURCE DESTINATION --max-cost 1 --compress other",
 	} {
-		result := c.cli.RunCommand(c.ctx, strings.Fields(replacer.Replace(line))...)
+		result := c.RunCommand(strings.Fields(replacer.Replace(line))...)
 		assert.Equal(t, 2, result.ExitCode, "%s: %s", line, result.Stderr)
 		assert.NotEmpty(t, result.Stderr, line)
 	}
@@ -111,8 +111,8 @@ func TestInvalidInputExitsWithTwo(t *testing.T) {
 
 func TestCommandsFollowTheContract(t *testing.T) {
 	c := newCluster(t, 1)
-	sourcePath := filepath.Join(c.root, "run=42")
-	copyPath := filepath.Join(c.root, "copy")
+	sourcePath := filepath.Join(c.Root, "run=42")
+	copyPath := filepath.Join(c.Root, "copy")
 	require.NoError(t, dataset.Generate(sourcePath,
 		dataset.Spec{Seed: *seed, TotalBytes: 10e6, ObjectCount: 50, Content: dataset.ContentBinary}))
 	copyCommand := []string{"cp", sourceRegion + "=" + sourcePath, westRegion + "=" + copyPath, "--min-gbps", "0.003"}
@@ -126,7 +126,7 @@ func TestCommandsFollowTheContract(t *testing.T) {
 	c.queryDocument(0, "", "cluster", "link", sourceRegion, "*", "--rate-factor", "0.5")
 	id := c.queryDocument(0, jobFields, append(copyCommand, "--detach")...)["id"].(string)
 	assert.Equal(t, id, c.queryDocument(0, jobFields, append(copyCommand, "--detach")...)["id"])
-	harness.WaitUntil(c.ctx, t, pollInterval, "the job has spent money, so that a cap can be too low", func() bool {
+	c.WaitUntil("the job has spent money, so that a cap can be too low", func() bool {
 		return c.queryDocument(0, jobFields, "job", "status", id)["spent_usd"].(float64) > 0
 	})
 	c.queryDocument(0, jobFields, "job", "pause", id)
@@ -137,7 +137,7 @@ func TestCommandsFollowTheContract(t *testing.T) {
 		{"cp", sourceRegion + "=" + t.TempDir(), copyCommand[2], "--detach", "--max-cost", "1"},
 		append(copyCommand, "--detach", "--exclude", "*.log"),
 	} {
-		assert.Positive(t, c.cli.RunCommand(c.ctx, arguments...).ExitCode, "exit code of %q", arguments)
+		assert.Positive(t, c.RunCommand(arguments...).ExitCode, "exit code of %q", arguments)
 		assert.Equal(t, paused["max_cost_usd"], c.queryDocument(4, jobFields, "job", "wait", id)["max_cost_usd"],
 			"cap after %q", arguments)
 	}
@@ -153,7 +153,7 @@ func TestCommandsFollowTheContract(t *testing.T) {
 	require.NoError(t, os.Remove(filepath.Join(copyPath, keys[0])))
 	require.NoError(t, os.WriteFile(filepath.Join(copyPath, keys[1]), []byte("altered"), 0o644))
 	assert.Len(t, c.queryDocument(1, "complete marker", "verify", westRegion+"="+copyPath)["problems"], 2)
-	repair, err := harness.FetchDocument[harness.Job](c.ctx, c.cli, "cp", copyCommand[1], copyCommand[2],
+	repair, err := harness.FetchDocument[harness.Job](c.Ctx, c.CLI, "cp", copyCommand[1], copyCommand[2],
 		"--deadline", "1m", "--existing", "replace")
 	require.NoError(t, err)
 	assert.NotEqual(t, id, repair.ID)
@@ -161,17 +161,17 @@ func TestCommandsFollowTheContract(t *testing.T) {
 	require.NoError(t, dataset.CompareTrees(sourcePath, copyPath))
 	assert.NoDirExists(t, filepath.Join(sourcePath, ".hopcopy"))
 
-	measuredPath := filepath.Join(c.root, "measured")
+	measuredPath := filepath.Join(c.Root, "measured")
 	c.queryDocument(0, "", "profile", "measure", "--max-cost", "0.05", "--allow-region", "aws:s*",
 		"--output", measuredPath)
-	c.runCommand(0, "profile", "validate", "--profile", measuredPath)
+	c.RequireExitCode(0, "profile", "validate", "--profile", measuredPath)
 	c.queryDocument(0, "", "cluster", "down")
 	assert.LessOrEqual(t, c.queryDocument(0, invoiceFields, "cluster", "invoice", "--job", repair.ID)["total_usd"],
 		repair.MaxCostUSD)
 	require.NoError(t, os.RemoveAll(sourcePath))
-	c.runCommand(0, "verify", copyPath)
+	c.RequireExitCode(0, "verify", copyPath)
 }
 
 func TestDemoSucceeds(t *testing.T) {
-	newCluster(t, 1).runCommand(0, "demo")
+	newCluster(t, 1).RequireExitCode(0, "demo")
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/internal/localcloud/dataset"
-	"github.com/hopcopy/hopcopy/test/harness"
 )
 
 func TestCopiesWithoutReceiptsAreAdoptedAndKept(t *testing.T) {
@@ -46,22 +45,22 @@ func TestCopiesWithoutReceiptsAreAdoptedAndKept(t *testing.T) {
 func TestDefaultKeepsAndNamesAnotherProgramsFiles(t *testing.T) {
 	c := newCluster(t, 2)
 	c.startNodes(1)
-	s := newSource(newRecorder(t, filepath.Join(c.root, "unchecked")), filepath.Join(c.root, "source"), c.random)
+	s := newSource(newRecorder(t, filepath.Join(c.Root, "unchecked")), filepath.Join(c.Root, "source"), c.random)
 	require.NoError(t, dataset.Generate(s.root,
 		dataset.Spec{Seed: *seed, TotalBytes: 30e6, ObjectCount: 400, Content: dataset.ContentBinary}))
 	s.recordChanges(time.Now())
-	west := &directoryScanner{root: filepath.Join(c.root, westRegion)}
-	eastPath := filepath.Join(c.root, eastRegion)
+	west := &directoryScanner{root: filepath.Join(c.Root, westRegion)}
+	eastPath := filepath.Join(c.Root, eastRegion)
 	require.NoError(t, os.CopyFS(west.root, os.DirFS(s.root)))
 	foreignFiles := west.scanFiles(t)
 	s.editFiles(0.5)
 
-	job := harness.RequireDocument[harness.Job](c.ctx, t, c.cli, 0, "cp", "--max-cost", "0.1", "--delete", "--detach",
+	job := c.RunJobCommand(0, "cp", "--max-cost", "0.1", "--delete", "--detach",
 		sourceRegion+"="+s.root, westRegion+"="+west.root, eastRegion+"="+eastPath)
 	c.waitForJobProgress(job.ID, 0.1+0.4*c.random.Float64())
 	c.signalNode(syscall.SIGKILL, matchRegions(westRegion))
 	c.signalNode(syscall.SIGKILL, matchRegions(sourceRegion))
-	c.runCommand(exitCodeByState["failed"], "job", "wait", job.ID)
+	c.RequireExitCode(exitCodeByState["failed"], "job", "wait", job.ID)
 
 	westFiles := west.scanFiles(t)
 	assert.Subset(t, westFiles, foreignFiles)
@@ -87,9 +86,9 @@ func TestJobSurvivesLossOfAllCoordinatorState(t *testing.T) {
 	x.waitForProgress(0.1 + 0.3*c.random.Float64())
 	x.runWithoutPolling(func() {
 		c.signalNode(syscall.SIGKILL, isLeader)
-		x.waitUntil("the end of the gateways' leases", func() bool { return len(c.cli.ListGatewayIDs()) == 0 })
+		x.waitUntil("the end of the gateways' leases", func() bool { return len(c.CLI.ListGatewayIDs()) == 0 })
 		assert.Zero(t, x.runCommand("cluster", "invoice", "--job", job.ID, "--json").ExitCode)
-		require.NoError(t, os.Rename(filepath.Join(c.cli.StateDirectory, "coordinator-1"), filepath.Join(c.root, "lost")))
+		require.NoError(t, os.Rename(filepath.Join(c.CLI.StateDirectory, "coordinator-1"), filepath.Join(c.Root, "lost")))
 		c.startNodes(1)
 	})
 	assert.Equal(t, job.ID, x.completeJob().ID)
@@ -99,19 +98,19 @@ func TestJobSurvivesLossOfAllCoordinatorState(t *testing.T) {
 func TestJobRepairsARemovedDestination(t *testing.T) {
 	c := newCluster(t, 1)
 	c.startNodes(1)
-	sourcePath := filepath.Join(c.root, "source")
+	sourcePath := filepath.Join(c.Root, "source")
 	require.NoError(t, dataset.Generate(sourcePath,
 		dataset.Spec{Seed: *seed, TotalBytes: 12e6, ObjectCount: 200, Content: dataset.ContentBinary}))
 	for name, removedGlob := range map[string]string{"deleted": "deleted", "emptied": "emptied/[^.]*"} {
-		copyPath := filepath.Join(c.root, name)
-		job := harness.RequireDocument[harness.Job](c.ctx, t, c.cli, 0, "cp", sourceRegion+"="+sourcePath,
+		copyPath := filepath.Join(c.Root, name)
+		job := c.RunJobCommand(0, "cp", sourceRegion+"="+sourcePath,
 			westRegion+"="+copyPath,
 			"--max-cost", "0.1", "--strategy", "direct", "--detach")
-		harness.WaitUntil(c.ctx, t, pollInterval, "an object is verified", func() bool {
-			job = harness.RequireDocument[harness.Job](c.ctx, t, c.cli, 0, "job", "status", job.ID)
+		c.WaitUntil("an object is verified", func() bool {
+			job = c.GetJob(job.ID)
 			return job.Destinations[0].ObjectsVerified > 0
 		})
-		paths, err := filepath.Glob(filepath.Join(c.root, removedGlob))
+		paths, err := filepath.Glob(filepath.Join(c.Root, removedGlob))
 		require.NoError(t, err)
 		require.NotEmpty(t, paths)
 		c.logFault("destination: %s", name)
@@ -119,13 +118,13 @@ func TestJobRepairsARemovedDestination(t *testing.T) {
 		for _, path := range paths {
 			require.NoError(t, os.Rename(path, filepath.Join(removedRoot, filepath.Base(path))))
 		}
-		if result := c.cli.RunCommand(c.ctx, "job", "wait", job.ID); name == "deleted" &&
+		if result := c.RunCommand("job", "wait", job.ID); name == "deleted" &&
 			result.ExitCode == exitCodeByState["paused"] {
 			assert.Contains(t, result.Stdout, "cannot open the root directory")
-			c.runCommand(0, "job", "resume", job.ID, "--detach")
+			c.RequireExitCode(0, "job", "resume", job.ID, "--detach")
 		}
-		c.runCommand(0, "job", "wait", job.ID)
+		c.RequireExitCode(0, "job", "wait", job.ID)
 		require.NoError(t, dataset.CompareTrees(sourcePath, copyPath), name)
-		c.runCommand(0, "verify", copyPath)
+		c.RequireExitCode(0, "verify", copyPath)
 	}
 }

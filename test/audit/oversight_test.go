@@ -37,7 +37,7 @@ func (c *cluster) startWebhook() (wasAccepted func(notification) bool) {
 			response.WriteHeader(http.StatusServiceUnavailable)
 		}
 	}))
-	c.t.Cleanup(server.Close)
+	c.T.Cleanup(server.Close)
 	c.startFlags = append(c.startFlags, "--webhook", server.URL)
 	return func(expected notification) bool {
 		_, exists := accepted.Load(expected)
@@ -74,19 +74,19 @@ func TestMonthlyBudgetAndWebhookSurviveLostState(t *testing.T) {
 		x.maxCostUSD = 1
 		x.runJobCommand(x.buildCopyCommand("--detach")...)
 		locations := []string{sourceRegion + "=" + x.source.root, westRegion + "=" + t.TempDir()}
-		c.cli.RunCommand(c.ctx, append([]string{"cp", "--min-gbps", "0.001"}, locations...)...)
-		c.cli.RunCommand(c.ctx, append([]string{"cp", "--dry-run", "--max-cost", "1"}, locations...)...)
+		c.RunCommand(append([]string{"cp", "--min-gbps", "0.001"}, locations...)...)
+		c.RunCommand(append([]string{"cp", "--dry-run", "--max-cost", "1"}, locations...)...)
 	}
 	spentUSD := 0.0
-	for _, job := range harness.RequireDocument[harness.JobList](c.ctx, t, c.cli, 0, "job", "list").Jobs {
-		if c.cli.RunCommand(c.ctx, "job", "wait", job.ID).ExitCode == harness.ExitPaused {
-			c.runCommand(0, "job", "cancel", job.ID)
+	for _, job := range c.ListJobs() {
+		if c.RunCommand("job", "wait", job.ID).ExitCode == harness.ExitPaused {
+			c.RequireExitCode(0, "job", "cancel", job.ID)
 		}
-		job = harness.RequireDocument[harness.Job](c.ctx, t, c.cli, 0, "job", "status", job.ID)
+		job = c.GetJob(job.ID)
 		t.Logf("%s is %s after spending $%v: %s", job.ID, job.State, job.SpentUSD, job.Reason)
 		spentUSD += job.SpentUSD
 	}
-	invoice := harness.RequireDocument[harness.Invoice](c.ctx, t, c.cli, 0, "cluster", "invoice")
+	invoice := harness.RequireDocument[harness.Invoice](c, 0, "cluster", "invoice")
 	assert.LessOrEqual(t, invoice.TotalUSD, min(spentUSD, budgetUSD))
 	assert.LessOrEqual(t, spentUSD, budgetUSD+roundingUSD)
 	assert.Greater(t, spentUSD, 0.7*budgetUSD, "the budget is too high to be tested")
@@ -107,7 +107,7 @@ func (c *cluster) loseCoordinatorState(transfers []*transfer) {
 		defer x.pollMutex.Unlock()
 	}
 	c.logFault("every node: killed, and the coordinator's state is lost")
-	require.NoError(c.t, c.cli.KillCluster(c.ctx))
-	require.NoError(c.t, os.RemoveAll(filepath.Join(c.cli.StateDirectory, "coordinator-1")))
+	require.NoError(c.T, c.CLI.KillCluster(c.Ctx))
+	require.NoError(c.T, os.RemoveAll(filepath.Join(c.CLI.StateDirectory, "coordinator-1")))
 	c.startNodes(1)
 }

@@ -47,7 +47,7 @@ func runUnderStatedCaps(c *cluster) {
 	paused.submitUnderLowestCap(0.003)
 	paused.waitForProgress(0.1 + 0.5*c.random.Float64())
 	job := paused.runJobCommand("job", "pause", paused.latestJob.Load().ID)
-	require.Equal(c.t, "paused", job.State)
+	require.Equal(c.T, "paused", job.State)
 	paused.maxCostUSD = job.RequiredCostUSD
 	paused.submitJob()
 	paused.completeWithoutPause()

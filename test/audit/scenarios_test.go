@@ -85,7 +85,7 @@ func runIncrementalJobs(c *cluster) {
 	}
 	x.submitJob()
 	for _, destination := range x.completeJob().Destinations {
-		assert.Zero(c.t, destination.ObjectsNeeded, "an unchanged rerun sends objects to %s", destination.Region)
+		assert.Zero(c.T, destination.ObjectsNeeded, "an unchanged rerun sends objects to %s", destination.Region)
 	}
 }
 
@@ -108,8 +108,8 @@ func runCanceledOverwrite(c *cluster) {
 	// The open segments of a dead source gateway get no receipts, and the frozen gateway resumes after the cancel.
 	frozenPID := c.signalNode(syscall.SIGSTOP, matchRegions(destinationRegions...))
 	c.signalNode(syscall.SIGKILL, matchRegions(sourceRegion))
-	require.Equal(c.t, "canceled", x.runJobCommand("job", "cancel", job.ID).State)
-	c.cli.SignalProcess(frozenPID, syscall.SIGCONT)
+	require.Equal(c.T, "canceled", x.runJobCommand("job", "cancel", job.ID).State)
+	c.CLI.SignalProcess(frozenPID, syscall.SIGCONT)
 	x.checkCleanup()
 	x.verifyIncompleteCopies()
 
@@ -159,7 +159,7 @@ func TestSourceChangesDuringTheCopy(t *testing.T) {
 	assert.Positive(t, failed.ObjectsFailed)
 	x.runCommand("job", "report", failed.ID, "--format", "jsonl")
 	x.checkCleanup()
-	c.runCommand(1, "verify", x.getPath(westRegion))
+	c.RequireExitCode(1, "verify", x.getPath(westRegion))
 
 	// A job that is paused during the edits must deliver them too.
 	x.source.prepareNextWeek()
@@ -172,7 +172,7 @@ func TestSourceChangesDuringTheCopy(t *testing.T) {
 	assert.Equal(t, job.ID, x.submitJob().ID)
 	resumed := x.finishJob()
 	// Only an object that was deleted before its copy may fail, which withholds the sentinel.
-	report := harness.RequireDocument[struct{ Objects []reportRow }](c.ctx, t, c.cli, 0, "job", "report", job.ID)
+	report := harness.RequireDocument[struct{ Objects []reportRow }](c, 0, "job", "report", job.ID)
 	for _, row := range report.Objects {
 		if row.Status == "failed" {
 			assert.Contains(t, deletedKeys, row.Key)
@@ -227,12 +227,12 @@ func TestReplansKeepTheCapAndAvoidADeniedRegion(t *testing.T) {
 	c.setLink(spareRegion, relayRegion, "--cut")
 	paused := x.waitForJob()
 	require.Equal(t, "paused", paused.State, paused.Reason)
-	invoice := c.runCommand(0, "cluster", "invoice", "--job", paused.ID, "--json")
+	invoice := c.RequireExitCode(0, "cluster", "invoice", "--job", paused.ID, "--json")
 	c.killAllNodes()
 	c.startNodes(1)
-	c.runCommand(0, "cp", "--dry-run", "--max-cost", "0.1", sourceRegion+"="+x.source.root,
+	c.RequireExitCode(0, "cp", "--dry-run", "--max-cost", "0.1", sourceRegion+"="+x.source.root,
 		westRegion+"="+t.TempDir()) // The new leader rents VMs for another job meanwhile.
-	assert.JSONEq(t, invoice.Stdout, c.runCommand(0, "cluster", "invoice", "--job", paused.ID, "--json").Stdout,
+	assert.JSONEq(t, invoice.Stdout, c.RequireExitCode(0, "cluster", "invoice", "--job", paused.ID, "--json").Stdout,
 		"invoice of a paused job")
 
 	x.maxCostUSD = 2 * paused.RequiredCostUSD
@@ -250,18 +250,18 @@ func TestInterruptedCommandContinuesItsJob(t *testing.T) {
 	defer signal.Stop(hangups)
 	for _, signal := range []os.Signal{syscall.SIGKILL, syscall.SIGINT, syscall.SIGHUP} {
 		fileCount := len(destination.scanFiles(t))
-		process := c.cli.StartCommand(c.ctx, x.buildCopyCommand()...)
+		process := c.StartCommand(x.buildCopyCommand()...)
 		x.waitUntil("a new object", func() bool { return len(destination.scanFiles(t)) > fileCount })
 		time.Sleep(time.Duration(c.random.IntN(1500)) * time.Millisecond)
 		c.logFault("cp: %v", signal)
 		require.NoError(t, process.Process.Signal(signal))
 		assert.NotZero(t, process.WaitForResult().ExitCode)
-		x.waitUntil("the end of the temporary cluster", func() bool { return len(c.cli.FindProcesses()) == 0 })
+		x.waitUntil("the end of the temporary cluster", func() bool { return len(c.CLI.FindProcesses()) == 0 })
 	}
 	job := x.runJobCommand(x.buildCopyCommand()...)
 	x.latestJob.Store(&job)
 	x.completeJob()
-	list, err := harness.FetchDocument[harness.JobList](c.ctx, c.cli, "job", "list")
+	list, err := harness.FetchDocument[harness.JobList](c.Ctx, c.CLI, "job", "list")
 	require.NoError(t, err)
 	assert.Len(t, list.Jobs, 1)
 }

@@ -44,11 +44,11 @@ type destination struct {
 
 // newTransfer generates a source and starts recording. The record is checked when the test ends.
 func (c *cluster) newTransfer(name string, size units.Bytes, flags ...string) *transfer {
-	r := newRecorder(c.t, c.getRecordPath(name))
-	root := filepath.Join(c.root, name)
+	r := newRecorder(c.T, c.getRecordPath(name))
+	root := filepath.Join(c.Root, name)
 	x := &transfer{
-		client:       &client{recorder: r, ctx: c.ctx, cli: c.cli, maxCostUSD: 0.1, copyArguments: flags},
-		source:       newSource(r, filepath.Join(root, sourceRegion), newRandom(c.t.Name()+name)),
+		client:       &client{recorder: r, ctx: c.Ctx, cli: c.CLI, maxCostUSD: 0.1, copyArguments: flags},
+		source:       newSource(r, filepath.Join(root, sourceRegion), newRandom(c.T.Name()+name)),
 		root:         root,
 		destinations: map[string]*destination{},
 	}
@@ -58,7 +58,7 @@ func (c *cluster) newTransfer(name string, size units.Bytes, flags ...string) *t
 	for region, server := range c.bucketServers {
 		x.source.isForBuckets = true
 		if bucket := c.createBucket(server, name); region == sourceRegion {
-			x.source.syncToBucket(c.ctx, server, bucket)
+			x.source.syncToBucket(c.Ctx, server, bucket)
 		} else {
 			x.destinations[region] = &destination{store: bucket}
 		}
@@ -66,13 +66,13 @@ func (c *cluster) newTransfer(name string, size units.Bytes, flags ...string) *t
 	x.source.generateFiles(size)
 	x.copyArguments = append(x.copyArguments, sourceRegion+"="+x.source.location)
 	// Cleanups run in reverse order: polling stops first, so that a scan follows every reply.
-	c.t.Cleanup(func() { checkRecord(c.t, c.getRecordPath(name), readRecord(c.t, c.getRecordPath(name)), 0) })
+	c.T.Cleanup(func() { checkRecord(c.T, c.getRecordPath(name), readRecord(c.T, c.getRecordPath(name)), 0) })
 	for _, region := range slices.Sorted(maps.Keys(x.destinations)) {
 		d := x.destinations[region]
 		x.copyArguments = append(x.copyArguments, region+"="+d.location)
-		runUntilCleanup(c.t, func(ctx context.Context) { r.recordScans(ctx, region, d) })
+		runUntilCleanup(c.T, func(ctx context.Context) { r.recordScans(ctx, region, d) })
 	}
-	runUntilCleanup(c.t, x.pollJob)
+	runUntilCleanup(c.T, x.pollJob)
 	return x
 }
 

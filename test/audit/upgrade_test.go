@@ -28,10 +28,10 @@ func TestUpgradeResumesAPausedOverwriteOfBuckets(t *testing.T) {
 // runUpgrade follows the upgrade steps of CHANGELOG.md.
 func runUpgrade(c *cluster) {
 	if *previousBinaryPath == "" {
-		c.t.Skip("the upgrade needs -previous-binary")
+		c.T.Skip("the upgrade needs -previous-binary")
 	}
-	c.cli.Binary = filepath.Join(c.root, "hopcopy")
-	require.NoError(c.t, os.Symlink(*previousBinaryPath, c.cli.Binary))
+	c.CLI.Binary = filepath.Join(c.Root, "hopcopy")
+	require.NoError(c.T, os.Symlink(*previousBinaryPath, c.CLI.Binary))
 	c.startNodes(3)
 	x := c.newTransfer("upgraded", 50e6, "--compress", "off")
 	done := c.newTransfer("done", 5e6)
@@ -42,24 +42,24 @@ func runUpgrade(c *cluster) {
 	x.source.prepareNextWeek()
 	job := x.submitJob()
 	x.waitForProgress(0.1 + 0.3*c.random.Float64())
-	require.Equal(c.t, "paused", x.runJobCommand("job", "pause", job.ID).State)
+	require.Equal(c.T, "paused", x.runJobCommand("job", "pause", job.ID).State)
 
 	done.runWithoutPolling(func() { x.runWithoutPolling(c.replaceBinary) })
 	done.completeJob()
 	done.submitJob()
 	for _, destination := range done.completeJob().Destinations {
-		assert.Zero(c.t, destination.BytesNeeded, "an unchanged rerun sends bytes to %s", destination.Region)
+		assert.Zero(c.T, destination.BytesNeeded, "an unchanged rerun sends bytes to %s", destination.Region)
 	}
 	x.submitJob()
 	x.waitForProgress(0.6)
 	c.signalNode(syscall.SIGKILL, matchRegions(destinationRegions...))
-	assert.Equal(c.t, job.ID, x.completeJob().ID)
+	assert.Equal(c.T, job.ID, x.completeJob().ID)
 }
 
 // replaceBinary restarts the cluster with the binary under test.
 func (c *cluster) replaceBinary() {
-	require.NoError(c.t, c.cli.StopCluster())
+	require.NoError(c.T, c.CLI.StopCluster())
 	currentPath, err := filepath.Abs(*binaryPath)
-	require.NoError(c.t, errors.Join(err, os.Remove(c.cli.Binary), os.Symlink(currentPath, c.cli.Binary)))
+	require.NoError(c.T, errors.Join(err, os.Remove(c.CLI.Binary), os.Symlink(currentPath, c.CLI.Binary)))
 	c.startNodes(3)
 }

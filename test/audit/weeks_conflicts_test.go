@@ -41,20 +41,20 @@ func (w *weeklyRun) checkForeignFiles(options weeklyOptions) {
 	if !w.keepsForeignFiles {
 		return
 	}
-	sourceFiles := w.source.scanFiles(w.t)
+	sourceFiles := w.source.scanFiles(w.T)
 	for index, m := range w.models {
 		for key, sourceFile := range sourceFiles {
 			if options.isSelected(index, key) {
 				m.knownDigests[key] = append(m.knownDigests[key], sourceFile.Digest)
 			}
 		}
-		files := m.scanFiles(w.t)
+		files := m.scanFiles(w.T)
 		for key, current := range m.provenances {
 			if current == provenanceForeign {
 				current = m.classifyEdit(key) // The job may have adopted it.
 			}
 			if files[key] != m.files[key] {
-				require.NotEqual(w.t, provenanceForeign, current, "the job changed the foreign %s/%s", m.root, key)
+				require.NotEqual(w.T, provenanceForeign, current, "the job changed the foreign %s/%s", m.root, key)
 				current = provenanceOwn
 			}
 			m.provenances[key] = current
@@ -80,18 +80,18 @@ func (m *destinationModel) listPossibleConflicts(key string, hasSentinels bool) 
 // only conflicts and keys that left the source. It then removes the conflicting files, as a partner would.
 func (w *weeklyRun) resolveConflicts(result harness.Result, options weeklyOptions) {
 	job, err := harness.DecodeResult[harness.Job](result, exitCodeByState["failed"])
-	require.NoError(w.t, err, result.Stdout)
-	require.Equal(w.t, "failed", job.State, job.Reason)
-	w.t.Logf("%s failed: %s", job.ID, job.Reason)
+	require.NoError(w.T, err, result.Stdout)
+	require.Equal(w.T, "failed", job.State, job.Reason)
+	w.T.Logf("%s failed: %s", job.ID, job.Reason)
 	w.recordStoppedJob(options)
 	if strings.Contains(job.Reason, fmt.Sprintf("the sentinel %q", modelSentinelName)) {
 		w.resolveRootSentinel(job)
-		if result = w.cli.RunCommand(w.ctx, append(w.buildCopyCommand(options), "--json")...); result.ExitCode != 0 {
+		if result = w.RunCommand(append(w.buildCopyCommand(options), "--json")...); result.ExitCode != 0 {
 			w.resolveConflicts(result, options)
 		}
 		return
 	}
-	sourceFiles := w.source.scanFiles(w.t)
+	sourceFiles := w.source.scanFiles(w.T)
 	failureCount := 0
 	for index, m := range w.models {
 		failedKeys := w.listFailedKeys(job.ID, destinationRegions[index])
@@ -100,14 +100,14 @@ func (w *weeklyRun) resolveConflicts(result harness.Result, options weeklyOption
 			mayBeWithheld := options.hasSentinels && path.Base(key) == modelSentinelName &&
 				m.provenances[key] != provenanceForeign
 			if options.isSelected(index, key) && m.files[key].Digest != sourceFile.Digest && !mayBeWithheld {
-				require.Contains(w.t, failedKeys, key, "%s neither has nor failed the key: %s", m.root, job.Reason)
+				require.Contains(w.T, failedKeys, key, "%s neither has nor failed the key: %s", m.root, job.Reason)
 			}
 		}
 		var conflicts []string
 		for _, key := range failedKeys {
 			keyConflicts := m.listPossibleConflicts(key, options.hasSentinels)
 			if _, isInSource := sourceFiles[key]; isInSource {
-				require.NotEmpty(w.t, keyConflicts, "%s/%s failed without a conflict: %s", m.root, key, result.Stdout)
+				require.NotEmpty(w.T, keyConflicts, "%s/%s failed without a conflict: %s", m.root, key, result.Stdout)
 			}
 			conflicts = append(conflicts, keyConflicts...)
 		}
@@ -117,15 +117,15 @@ func (w *weeklyRun) resolveConflicts(result harness.Result, options weeklyOption
 			m.recordEdit(key)
 		}
 	}
-	require.NotZero(w.t, failureCount, "the job failed without naming a key: %s", job.Reason)
+	require.NotZero(w.T, failureCount, "the job failed without naming a key: %s", job.Reason)
 }
 
 // resolveRootSentinel removes the sentinel that has failed the whole job, before the job could name other conflicts.
 func (w *weeklyRun) resolveRootSentinel(job harness.Job) {
 	index := slices.IndexFunc(w.models, func(m *destinationModel) bool { return strings.Contains(job.Reason, m.root) })
-	require.GreaterOrEqual(w.t, index, 0, job.Reason)
+	require.GreaterOrEqual(w.T, index, 0, job.Reason)
 	m := w.models[index]
-	require.NotEmpty(w.t, m.listPossibleConflicts(modelSentinelName, false), job.Reason)
+	require.NotEmpty(w.T, m.listPossibleConflicts(modelSentinelName, false), job.Reason)
 	w.removeFile(m.root, modelSentinelName)
 	m.recordEdit(modelSentinelName)
 }

@@ -61,16 +61,16 @@ func (w *weeklyRun) runWeeks(t *testing.T) {
 	c := newCluster(t, 2)
 	c.startNodes(1)
 	w.cluster = c
-	w.source = &directoryScanner{root: filepath.Join(c.root, "source")}
+	w.source = &directoryScanner{root: filepath.Join(c.Root, "source")}
 	for _, size := range []int64{100, 1 << 20, 2_500_000} {
 		w.contents = append(w.contents, c.generateSimilarContents(3, size)...)
 	}
 	for _, region := range destinationRegions {
-		w.models = append(w.models, newDestinationModel(t, filepath.Join(c.root, region)))
+		w.models = append(w.models, newDestinationModel(t, filepath.Join(c.Root, region)))
 	}
 	w.writeFile(w.source.root, "constant", nil)
-	w.writeFile(c.root, "rules", []byte("- /"+filteredPrefix+"\n"))
-	w.writeFile(c.root, "all-keys", []byte("+ **\n"))
+	w.writeFile(c.Root, "rules", []byte("- /"+filteredPrefix+"\n"))
+	w.writeFile(c.Root, "all-keys", []byte("+ **\n"))
 	for week := range *weekCount {
 		options := weeklyOptions{
 			deletes: w.drawBool(2), excludes: w.drawBool(4), filtersSecond: w.drawBool(4), hasSentinels: w.drawBool(2),
@@ -84,7 +84,7 @@ func (w *weeklyRun) runWeeks(t *testing.T) {
 		for index, model := range w.models {
 			isSelected := func(key string) bool { return options.isSelected(index, key) }
 			model.checkDoneJob(w.source.scanFiles(t), isSelected, options.deletes)
-			model.checkVerification(c.cli.RunCommand(c.ctx, "verify", model.root, "--json"))
+			model.checkVerification(c.RunCommand("verify", model.root, "--json"))
 		}
 	}
 }
@@ -104,7 +104,7 @@ func (w *weeklyRun) drawKey() string {
 // writeFile keeps the inode of an existing file, and gives all files one modification time.
 func (w *weeklyRun) writeFile(root, key string, content []byte) {
 	filePath := filepath.Join(root, key)
-	require.NoError(w.t, errors.Join(
+	require.NoError(w.T, errors.Join(
 		os.MkdirAll(filepath.Dir(filePath), 0o755),
 		os.WriteFile(filePath, content, 0o644),
 		os.Chtimes(filePath, time.Time{}, time.Unix(1e9, 0)),
@@ -113,13 +113,13 @@ func (w *weeklyRun) writeFile(root, key string, content []byte) {
 
 func (w *weeklyRun) writeRandomContent(root, key string) {
 	index := w.random.IntN(len(w.contents))
-	w.t.Logf("write content %d to %s/%s", index, filepath.Base(root), key)
+	w.T.Logf("write content %d to %s/%s", index, filepath.Base(root), key)
 	w.writeFile(root, key, w.contents[index])
 }
 
 func (w *weeklyRun) removeFile(root, key string) {
-	w.t.Logf("remove %s/%s", filepath.Base(root), key)
-	require.NoError(w.t, ignoreNotExist(os.Remove(filepath.Join(root, key))))
+	w.T.Logf("remove %s/%s", filepath.Base(root), key)
+	require.NoError(w.T, ignoreNotExist(os.Remove(filepath.Join(root, key))))
 }
 
 func (w *weeklyRun) editSource() {
@@ -130,9 +130,9 @@ func (w *weeklyRun) editSource() {
 			w.removeFile(root, key)
 		case 1:
 			newKey := w.drawKey()
-			w.t.Logf("rename source/%s to %s", key, newKey)
-			require.NoError(w.t, os.MkdirAll(filepath.Join(root, path.Dir(newKey)), 0o755))
-			require.NoError(w.t, ignoreNotExist(os.Rename(filepath.Join(root, key), filepath.Join(root, newKey))))
+			w.T.Logf("rename source/%s to %s", key, newKey)
+			require.NoError(w.T, os.MkdirAll(filepath.Join(root, path.Dir(newKey)), 0o755))
+			require.NoError(w.T, ignoreNotExist(os.Rename(filepath.Join(root, key), filepath.Join(root, newKey))))
 		default:
 			w.writeRandomContent(root, key)
 		}
@@ -170,7 +170,7 @@ func (w *weeklyRun) buildCopyCommand(options weeklyOptions) []string {
 	if options.filtersSecond {
 		filterName = "rules"
 	}
-	arguments = append(arguments, "--destination-filter", "2="+filepath.Join(w.root, filterName))
+	arguments = append(arguments, "--destination-filter", "2="+filepath.Join(w.Root, filterName))
 	if options.hasSentinels {
 		arguments = append(arguments, "--publish-last", modelSentinelName)
 	}
@@ -180,7 +180,7 @@ func (w *weeklyRun) buildCopyCommand(options weeklyOptions) []string {
 // runJob starts a job, interrupts it after a random share of its bytes, and repeats its cp until that is done.
 func (w *weeklyRun) runJob(options weeklyOptions) {
 	arguments := w.buildCopyCommand(options)
-	job := harness.RequireDocument[harness.Job](w.ctx, w.t, w.cli, 0, append(arguments, "--detach")...)
+	job := w.RunJobCommand(0, append(arguments, "--detach")...)
 	w.waitForJobProgress(job.ID, 0.5*w.random.Float64())
 	if w.drawBool(3) {
 		w.separateDestination(job.ID)
@@ -195,13 +195,13 @@ func (w *weeklyRun) runJob(options weeklyOptions) {
 		arguments = []string{"job", "wait", job.ID}
 	default:
 		// The command fails if the job is already done.
-		w.logFault("job %s exits with %d", interruption, w.cli.RunCommand(w.ctx, "job", interruption, job.ID).ExitCode)
+		w.logFault("job %s exits with %d", interruption, w.RunCommand("job", interruption, job.ID).ExitCode)
 		w.recordStoppedJob(options)
 		w.editSource()
 		w.editDestinations()
 	}
 	w.setLink("*", "*", "--heal")
-	result := w.cli.RunCommand(w.ctx, append(arguments, "--json")...)
+	result := w.RunCommand(append(arguments, "--json")...)
 	if result.ExitCode != 0 {
 		if w.keepsForeignFiles {
 			w.resolveConflicts(result, options)
@@ -209,7 +209,7 @@ func (w *weeklyRun) runJob(options weeklyOptions) {
 			w.checkFailedKeys(result)
 			w.recordStoppedJob(options)
 		}
-		w.runCommand(0, w.buildCopyCommand(options)...)
+		w.RequireExitCode(0, w.buildCopyCommand(options)...)
 	}
 }
 
@@ -218,14 +218,14 @@ func (w *weeklyRun) separateDestination(jobID string) {
 	region := drawElement(w.cluster, destinationRegions)
 	w.setLink("*", region, "--cut")
 	w.setLink("control", region, "--heal")
-	harness.WaitUntil(w.ctx, w.t, pollInterval, "the job has completed a destination", func() bool {
-		job := harness.RequireDocument[harness.Job](w.ctx, w.t, w.cli, 0, "job", "status", jobID)
-		require.NotEqual(w.t, "paused", job.State, "no destination is complete: %s", job.Reason)
+	w.WaitUntil("the job has completed a destination", func() bool {
+		job := w.GetJob(jobID)
+		require.NotEqual(w.T, "paused", job.State, "no destination is complete: %s", job.Reason)
 		if w.keepsForeignFiles && job.ObjectsFailed > 0 {
 			return true // Neither destination may be able to complete. resolveConflicts checks each failure.
 		}
-		require.Zero(w.t, job.ObjectsFailed)
-		require.Less(w.t, len(job.FindEvents("separated")), 4, "separations during one cut")
+		require.Zero(w.T, job.ObjectsFailed)
+		require.Less(w.T, len(job.FindEvents("separated")), 4, "separations during one cut")
 		return job.HasStopped() || len(job.FindEvents("destination_done")) > 0
 	})
 }
@@ -233,16 +233,16 @@ func (w *weeklyRun) separateDestination(jobID string) {
 func (w *weeklyRun) recordStoppedJob(options weeklyOptions) {
 	w.checkForeignFiles(options)
 	for _, model := range w.models {
-		model.recordStoppedJob(w.source.scanFiles(w.t), options.hasSentinels)
+		model.recordStoppedJob(w.source.scanFiles(w.T), options.hasSentinels)
 	}
 }
 
 // checkFailedKeys checks that a job has failed only for keys that left the source during its pause.
 func (w *weeklyRun) checkFailedKeys(result harness.Result) {
 	job, err := harness.DecodeResult[struct{ Failures []struct{ Key string } }](result, 1)
-	require.NoError(w.t, err, result.Stdout)
-	require.NotEmpty(w.t, job.Failures, result.Stdout)
+	require.NoError(w.T, err, result.Stdout)
+	require.NotEmpty(w.T, job.Failures, result.Stdout)
 	for _, failure := range job.Failures {
-		require.NotContains(w.t, w.source.scanFiles(w.t), failure.Key, result.Stdout)
+		require.NotContains(w.T, w.source.scanFiles(w.T), failure.Key, result.Stdout)
 	}
 }

@@ -43,8 +43,8 @@ func TestFailureOfAnUnusedAWSRegionBlocksNoCommand(t *testing.T) {
 				return http.StatusUnauthorized
 			}}, units.MB, "gs")
 			f.runInit("", "--provider", "aws,gcp")
-			f.requireDone(fetchDocument[harness.Job](f, 0, f.buildCopyArguments("--strategy", "direct")...))
-			fetchDocument[any](f, 0, "cleanup")
+			f.requireDone(f.RunJobCommand(0, f.buildCopyArguments("--strategy", "direct")...))
+			f.RunJSONCommand(0, "cleanup")
 			require.Empty(t, f.cloud.ListResources())
 		})
 	}
@@ -96,9 +96,9 @@ func TestFailingAWSRegionCountsAsUsedIfTheRolePredatesItsRegionTags(t *testing.T
 
 // useRoleProfile makes the commands assume a role on AWS.
 func (f *fixture) useRoleProfile() {
-	require.NoError(f.t, os.WriteFile(f.joinPath(".aws/config"), []byte("[profile role]\nregion = us-west-2\n"+
+	require.NoError(f.T, os.WriteFile(f.JoinPath(".aws/config"), []byte("[profile role]\nregion = us-west-2\n"+
 		"role_arn = arn:aws:iam::1:role/user\nsource_profile = default\n"), 0o600))
-	f.cli.Environment = append(f.cli.Environment, "AWS_PROFILE=role", "AWS_CA_BUNDLE="+f.joinPath("cloud.pem"))
+	f.CLI.Environment = append(f.CLI.Environment, "AWS_PROFILE=role", "AWS_CA_BUNDLE="+f.JoinPath("cloud.pem"))
 }
 
 func TestRoleProfileGetsAnHourAndPaysForNoMore(t *testing.T) {
@@ -106,7 +106,7 @@ func TestRoleProfileGetsAnHourAndPaysForNoMore(t *testing.T) {
 	f := newFixture(t, fakecloud.Config{}, units.MB, "gs")
 	f.useRoleProfile()
 	f.runInit("")
-	result := f.cli.RunCommand(f.ctx, f.buildCopyArguments("--max-cost", "1000", "--detach")...)
+	result := f.RunCommand(f.buildCopyArguments("--max-cost", "1000", "--detach")...)
 	require.Regexp(t, `for up to (1h0m|59m)0s \(\$0\.20`, result.Stderr)
 	for _, vm := range f.listCoordinators() {
 		require.Less(t, time.Until(vm.TerminationTime), time.Hour+time.Minute)
@@ -121,9 +121,9 @@ func TestQuotaWithoutRoomForAGatewayRentsNothing(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t, fakecloud.Config{VCPUQuotas: map[string]int{region: vcpuCount}}, units.MB, "gs")
 			f.runInit("")
-			result := f.cli.RunCommand(f.ctx, append([]string{"doctor"}, f.locations...)...)
+			result := f.RunCommand(append([]string{"doctor"}, f.locations...)...)
 			require.Regexp(t, `FAILED +quota in `+region, result.Stdout)
-			result = f.cli.RunCommand(f.ctx, f.buildCopyArguments("--detach")...)
+			result = f.RunCommand(f.buildCopyArguments("--detach")...)
 			require.Equal(t, harness.ExitRefused, result.ExitCode, result.Stderr)
 			require.Contains(t, result.Stderr, region)
 			require.Empty(t, f.cloud.ListVMs())

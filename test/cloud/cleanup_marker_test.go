@@ -38,7 +38,7 @@ func newTwoMachineFixture(t *testing.T) *twoMachineFixture {
 		}
 	}}, units.MB, "gs")
 	f.runInit("")
-	require.NoError(t, exec.Command("cp", "-aT", f.joinPath(".config"), f.joinPath("second")).Run())
+	require.NoError(t, exec.Command("cp", "-aT", f.JoinPath(".config"), f.JoinPath("second")).Run())
 	f.second = f.buildSecondCLI()
 	return f
 }
@@ -67,24 +67,24 @@ func (f *twoMachineFixture) startSuspendedCommand(
 			suspend()
 		}
 	}))
-	process := cli.StartCommand(f.ctx, arguments...)
+	process := cli.StartCommand(f.Ctx, arguments...)
 	processes <- process
 	select {
 	case err := <-signalErrors:
-		require.NoError(f.t, err)
-	case <-f.ctx.Done():
-		require.FailNow(f.t, "the command has not listed "+directory, process.WaitForResult().Stderr)
+		require.NoError(f.T, err)
+	case <-f.Ctx.Done():
+		require.FailNow(f.T, "the command has not listed "+directory, process.WaitForResult().Stderr)
 	}
 	return process
 }
 
 // startSuspendedCleanup stops the first machine's cleanup after its checks, and before it deletes rented-v1/.
 func (f *twoMachineFixture) startSuspendedCleanup() *harness.Process {
-	return f.startSuspendedCommand(f.cli, identity.MountDirectory, "cleanup", "--work-bucket", "--discard-history")
+	return f.startSuspendedCommand(f.CLI, identity.MountDirectory, "cleanup", "--work-bucket", "--discard-history")
 }
 
 func (f *twoMachineFixture) resumeCommand(process *harness.Process) harness.Result {
-	require.NoError(f.t, process.Process.Signal(syscall.SIGCONT))
+	require.NoError(f.T, process.Process.Signal(syscall.SIGCONT))
 	return process.WaitForResult()
 }
 
@@ -92,11 +92,11 @@ func TestNoMachineRentsACoordinatorDuringTheDeletionOfTheWorkBucket(t *testing.T
 	t.Parallel()
 	f := newTwoMachineFixture(t)
 	cleanup := f.startSuspendedCleanup()
-	require.Contains(t, f.second.RunCommand(f.ctx, f.buildCopyArguments()...).Stderr, otherCleanupMessage)
+	require.Contains(t, f.second.RunCommand(f.Ctx, f.buildCopyArguments()...).Stderr, otherCleanupMessage)
 	require.Empty(t, f.cloud.ListVMs())
 	require.Contains(
 		t,
-		f.second.RunCommand(f.ctx, "cleanup", "--work-bucket", "--discard-history").Stderr,
+		f.second.RunCommand(f.Ctx, "cleanup", "--work-bucket", "--discard-history").Stderr,
 		otherCleanupMessage,
 	)
 
@@ -129,13 +129,13 @@ func TestMarkerOfAKilledCleanupIsDeleted(t *testing.T) {
 		require.Contains(t, f.runRclone("lsf", "-R", "--files-only", "s3:"), "/cleanups/")
 	}
 	killCleanup()
-	f.requireDone(fetchDocument[harness.Job](f.fixture, 0, f.buildCopyArguments()...))
+	f.requireDone(f.RunJobCommand(0, f.buildCopyArguments()...))
 	require.NotContains(t, f.runRclone("lsf", "-R", "--files-only", "s3:"), "/cleanups/")
 
 	killCleanup()
 	killCleanup()
 	require.Equal(t, 1, strings.Count(f.runRclone("lsf", "-R", "--files-only", "s3:"), "/cleanups/"))
-	harness.RequireDocument[any](f.ctx, t, f.second, 0, "cleanup", "--work-bucket", "--discard-history", "--force")
+	f.WithCLI(f.second).RunJSONCommand(0, "cleanup", "--work-bucket", "--discard-history", "--force")
 	require.Equal(t, "bucket/\n", f.runRclone("lsf", "s3:"))
 }
 
@@ -143,6 +143,6 @@ func TestRefusedCleanupLeavesNoMarker(t *testing.T) {
 	t.Parallel()
 	f, _ := newThrottledFixture(t)
 	f.startJob()
-	require.Contains(t, f.cli.RunCommand(f.ctx, "cleanup", "--work-bucket").Stderr, "a job is running")
+	require.Contains(t, f.RunCommand("cleanup", "--work-bucket").Stderr, "a job is running")
 	require.NotContains(t, f.runRclone("lsf", "-R", "--files-only", "s3:"), "/cleanups/")
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/test/bucketserver"
 	"github.com/hopcopy/hopcopy/test/fakecloud"
-	"github.com/hopcopy/hopcopy/test/harness"
 )
 
 func TestCopyOnATerminalAsksWhileAnotherJobIsActive(t *testing.T) {
@@ -26,25 +25,25 @@ func TestCopyOnATerminalAsksWhileAnotherJobIsActive(t *testing.T) {
 	declined := f.runOnTerminal("n", arguments...)
 	require.Contains(t, declined.Stdout, "Quote for all 60 objects")
 	require.Contains(t, declined.Stdout, "spend up to $500")
-	require.Len(t, fetchDocument[harness.JobList](f, 0, "job", "list").Jobs, 1)
+	require.Len(t, f.ListJobs(), 1)
 
 	attached := f.runOnTerminal("n", f.buildCopyArguments("--detach", "--compress", "off")...)
 	require.Zero(t, attached.ExitCode, attached.Stdout)
 	require.Zero(t, f.runOnTerminal("y", arguments...).ExitCode)
-	require.Len(t, fetchDocument[harness.JobList](f, 0, "job", "list").Jobs, 2)
+	require.Len(t, f.ListJobs(), 2)
 }
 
 func TestJobsOfOtherWorkStoresAreVisibleWhileACoordinatorRuns(t *testing.T) {
 	t.Parallel()
 	f, _ := newThrottledFixture(t)
-	f.runRclone("copy", f.joinPath("profile"), "gs:bucket/small")
-	first := fetchDocument[harness.Job](f, 0, "cp", "gs://bucket/small", "s3://bucket/small", "--max-cost", "20")
+	f.runRclone("copy", f.JoinPath("profile"), "gs:bucket/small")
+	first := f.RunJobCommand(0, "cp", "gs://bucket/small", "s3://bucket/small", "--max-cost", "20")
 	second := f.startJob()
-	jobs := fetchDocument[harness.JobList](f, 0, "job", "list").Jobs
+	jobs := f.ListJobs()
 	require.Len(t, jobs, 2)
 	require.Equal(t, []string{first.ID, second.ID}, []string{jobs[0].ID, jobs[1].ID})
-	require.Equal(t, "done", f.getJob(first.ID).State)
-	require.Contains(t, f.cli.RunCommand(f.ctx, "job", "resume", first.ID).Stderr, "is done")
+	require.Equal(t, "done", f.GetJob(first.ID).State)
+	require.Contains(t, f.RunCommand("job", "resume", first.ID).Stderr, "is done")
 }
 
 func TestCopyDoesNotPayForTheCoordinatorThatAnotherCopyHasRented(t *testing.T) {
@@ -62,12 +61,12 @@ func TestCopyDoesNotPayForTheCoordinatorThatAnotherCopyHasRented(t *testing.T) {
 	}}, units.MB, "gs")
 	f.runInit("")
 	f.runRclone("touch", "s3:bucket/small/object")
-	require.NoError(t, os.WriteFile(f.joinPath("list"), []byte("object\n"), 0o600))
-	renter := f.cli.StartCommand(f.ctx, "cp", "s3://bucket/small", "gs://bucket/first", "--max-cost", "500",
-		"--files-from", f.joinPath("list"))
-	f.waitUntil("the first cp uploads its list", isUploading.Load)
+	require.NoError(t, os.WriteFile(f.JoinPath("list"), []byte("object\n"), 0o600))
+	renter := f.StartCommand("cp", "s3://bucket/small", "gs://bucket/first", "--max-cost", "500",
+		"--files-from", f.JoinPath("list"))
+	f.WaitUntil("the first cp uploads its list", isUploading.Load)
 
-	other := f.cli.BuildCommand(f.ctx, "cp", "s3://bucket/small", "gs://bucket/second", "--max-cost", "3")
+	other := f.CLI.BuildCommand(f.Ctx, "cp", "s3://bucket/small", "gs://bucket/second", "--max-cost", "3")
 	pipe, err := other.StderrPipe()
 	require.NoError(t, err)
 	require.NoError(t, other.Start())
@@ -86,14 +85,14 @@ func TestRejectedCopyDoesNotKeepAnIdleCoordinator(t *testing.T) {
 	t.Parallel()
 	f, _ := newThrottledFixture(t)
 	job := f.startJob()
-	f.runRclone("copy", f.joinPath("profile"), "gs:bucket/small")
-	result := f.cli.RunCommand(f.ctx, "cp", "gs://bucket/small", "s3://bucket/small", "--max-cost", "20")
+	f.runRclone("copy", f.JoinPath("profile"), "gs:bucket/small")
+	result := f.RunCommand("cp", "gs://bucket/small", "s3://bucket/small", "--max-cost", "20")
 	require.Contains(t, result.Stderr, "the coordinator runs jobs from "+sourceRegion)
-	limited := f.cli
-	limited.Environment = slices.Concat(f.cli.Environment, []string{"HOPCOPY_MONTHLY_BUDGET=100"})
-	require.Contains(t, limited.RunCommand(f.ctx, f.buildCopyArguments()...).Stderr, "rented before the monthly budget")
+	limited := f.CLI
+	limited.Environment = slices.Concat(f.CLI.Environment, []string{"HOPCOPY_MONTHLY_BUDGET=100"})
+	require.Contains(t, limited.RunCommand(f.Ctx, f.buildCopyArguments()...).Stderr, "rented before the monthly budget")
 
-	require.Equal(t, "paused", fetchDocument[harness.Job](f, 0, "job", "pause", job.ID).State)
+	require.Equal(t, "paused", f.RunJobCommand(0, "job", "pause", job.ID).State)
 	require.Empty(t, f.listExistingVMs())
 }
 
@@ -111,16 +110,16 @@ func TestQueuedJobTakesOverTheVMsOfAFinishedJob(t *testing.T) {
 	f.runInit("")
 	var ids []string
 	for _, destination := range []string{"gs://bucket/first", f.locations[1]} {
-		ids = append(ids, fetchDocument[harness.Job](f, 0,
+		ids = append(ids, f.RunJobCommand(0,
 			"cp", f.locations[0], destination, "--max-cost", "500", "--strategy", "direct", "--detach").ID)
 	}
 	close(mayWrite)
 	var spentUSD float64
 	for _, id := range slices.Backward(ids) {
-		spentUSD += fetchDocument[harness.Job](f, 0, "job", "wait", id).SpentUSD
+		spentUSD += f.RunJobCommand(0, "job", "wait", id).SpentUSD
 	}
-	require.NoError(t, bucketserver.CompareCopy(f.ctx, f.rcloneEnvironment, f.locations[0], f.locations[1]))
-	f.waitUntil("all VMs are deleted", func() bool { return len(f.listExistingVMs()) == 0 })
+	require.NoError(t, bucketserver.CompareCopy(f.Ctx, f.rcloneEnvironment, f.locations[0], f.locations[1]))
+	f.WaitUntil("all VMs are deleted", func() bool { return len(f.listExistingVMs()) == 0 })
 	gatewayVMs := slices.DeleteFunc(
 		f.cloud.ListVMs(),
 		func(vm fakecloud.VM) bool { return !strings.HasPrefix(vm.Name, "gw-") },

@@ -71,7 +71,7 @@ func crashAtStep(t *testing.T, fatalPattern string) (f *fixture, steps []string,
 	}}, 10*units.MB, "gs", "az")
 	f.runInit("")
 	recorder.mutex.Lock()
-	process = f.cli.StartCommand(f.ctx, f.buildCopyArguments("--relay-provider", "akamai")...)
+	process = f.StartCommand(f.buildCopyArguments("--relay-provider", "akamai")...)
 	recorder.mutex.Unlock()
 	result := process.WaitForResult()
 	f.cloud.WaitForRequests()
@@ -88,7 +88,7 @@ func (f *fixture) requireBoundedBill() {
 	for _, vm := range vms {
 		billedTime := vm.ComputeBilledTime()
 		if vm.TerminationTime.IsZero() {
-			require.Equal(f.t, akamaiRegion, vm.Region, "%s has no termination time", vm.Name)
+			require.Equal(f.T, akamaiRegion, vm.Region, "%s has no termination time", vm.Name)
 		}
 		if !vm.TerminationTime.IsZero() && !vm.IsDeleted {
 			billedTime = vm.TerminationTime.Sub(vm.StartTime) + fakecloud.TerminationDelay
@@ -96,14 +96,14 @@ func (f *fixture) requireBoundedBill() {
 		invoiceUSD += computeVMCost(vm, billedTime)
 	}
 
-	fetchDocument[any](f, 0, "cleanup")
-	require.Empty(f.t, f.listExistingVMs())
-	require.Empty(f.t, f.cloud.ListResources())
-	if jobs := fetchDocument[harness.JobList](f, 0, "job", "list").Jobs; len(jobs) > 0 {
-		require.NoError(f.t, jobs[0].CheckBill(invoiceUSD))
+	f.RunJSONCommand(0, "cleanup")
+	require.Empty(f.T, f.listExistingVMs())
+	require.Empty(f.T, f.cloud.ListResources())
+	if jobs := f.ListJobs(); len(jobs) > 0 {
+		require.NoError(f.T, jobs[0].CheckBill(invoiceUSD))
 	} else {
-		require.LessOrEqual(f.t, len(vms), 1)
-		require.LessOrEqual(f.t, invoiceUSD, ownCoordinatorUSD)
+		require.LessOrEqual(f.T, len(vms), 1)
+		require.LessOrEqual(f.T, invoiceUSD, ownCoordinatorUSD)
 	}
 }
 

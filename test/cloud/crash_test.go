@@ -13,7 +13,6 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/test/fakecloud"
-	"github.com/hopcopy/hopcopy/test/harness"
 )
 
 func TestHungVMsStopBillingWithinWhatWasPrepaidExceptOnAkamai(t *testing.T) {
@@ -21,13 +20,13 @@ func TestHungVMsStopBillingWithinWhatWasPrepaidExceptOnAkamai(t *testing.T) {
 	f := newFixture(t, fakecloud.Config{}, 20*units.MB, "gs", "az")
 	f.runInit("lease = 30s")
 	arguments := f.buildCopyArguments("--relay-provider", "akamai")
-	job := fetchDocument[harness.Job](f, 0, append(arguments, "--detach")...)
-	f.waitForDelivery(job.ID, 0.3)
+	job := f.RunJobCommand(0, append(arguments, "--detach")...)
+	f.WaitForDelivery(job.ID, 0.3)
 	f.applyToCoordinators((*fakecloud.Cloud).HangVM)
 	for _, vm := range f.listExistingVMs() {
 		f.cloud.HangVM(vm.Name)
 	}
-	f.waitUntil("only Akamai bills a gateway", func() bool {
+	f.WaitUntil("only Akamai bills a gateway", func() bool {
 		return !slices.ContainsFunc(f.cloud.ListVMs(), func(vm fakecloud.VM) bool {
 			return vm.BillingEnd.IsZero() && vm.Region != akamaiRegion && strings.HasPrefix(vm.Name, "gw-")
 		})
@@ -37,11 +36,11 @@ func TestHungVMsStopBillingWithinWhatWasPrepaidExceptOnAkamai(t *testing.T) {
 			require.Contains(t, []string{azureRegion, akamaiRegion}, vm.Region)
 		}
 	}
-	lost := fetchDocument[harness.Job](f, 0, "job", "status", job.ID)
+	lost := f.GetJob(job.ID)
 	require.Contains(t, lost.Reason, "VMs may remain")
 	require.NoError(t, lost.CheckBill(f.computeVMInvoice()))
 
-	resumed := fetchDocument[harness.Job](f, 0, arguments...)
+	resumed := f.RunJobCommand(0, arguments...)
 	require.Equal(t, job.ID, resumed.ID)
 	require.Greater(t, resumed.SpentUSD, lost.SpentUSD)
 	f.requireDone(resumed)
@@ -75,20 +74,20 @@ func TestKillingCopyAtEachProvisioningRequestLeavesNoUnpaidVM(t *testing.T) {
 	const abandonedCount = 2
 	for requestCount := 1; len(f.cloud.ListVMs()) < abandonedCount; requestCount++ {
 		mutex.Lock()
-		process := f.cli.StartCommand(f.ctx, f.buildCopyArguments()...)
+		process := f.StartCommand(f.buildCopyArguments()...)
 		victim = process.Process
 		fatalIndex = requestCount
 		mutex.Unlock()
 		require.Equal(t, -1, process.WaitForResult().ExitCode)
-		require.NoError(t, f.ctx.Err())
+		require.NoError(t, f.Ctx.Err())
 		require.LessOrEqual(t, len(f.listExistingVMs()), 1)
 	}
 	for _, vm := range f.cloud.ListVMs() {
 		require.NotZero(t, vm.TerminationTime, vm.Name)
 	}
 
-	fetchDocument[any](f, 0, "init", "--gateway-binary", binaryPath)
-	job := fetchDocument[harness.Job](f, 0, f.buildCopyArguments()...)
+	f.RunJSONCommand(0, "init", "--gateway-binary", binaryPath)
+	job := f.RunJobCommand(0, f.buildCopyArguments()...)
 	f.requireDone(job)
 	require.Greater(t, job.SpentUSD, ownCoordinatorUSD+float64(abandonedCount+1)*(0.01+0.18*(5*time.Minute).Hours()))
 }

@@ -13,10 +13,10 @@ func TestDoctorNamesARegionWithoutQuota(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, fakecloud.Config{VCPUQuotas: map[string]int{fullRegion: 5}}, units.MB, "gs")
 	f.runInit("")
-	result := f.cli.RunCommand(f.ctx, "doctor")
+	result := f.RunCommand("doctor")
 	require.Zero(t, result.ExitCode, result.Stdout)
 	require.Regexp(t, `ok +quota in aws:`, result.Stdout)
 	require.Regexp(t, `(?s)ok +account at akamai.*For account at aws.*ec2:RunInstances`, result.Stdout)
-	result = f.cli.RunCommand(f.ctx, "doctor", fullRegion+"=s3://bucket/run")
+	result = f.RunCommand("doctor", fullRegion+"=s3://bucket/run")
 	require.Regexp(t, `FAILED +quota in `+fullRegion+` +the quota allows 0 of`, result.Stdout)
 }

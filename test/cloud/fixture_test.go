@@ -2,9 +2,7 @@
 package cloud
 
 import (
-	"context"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -77,11 +75,9 @@ func buildProfile() *profile.Profile {
 }
 
 type fixture struct {
-	t     *testing.T
-	ctx   context.Context
-	home  string
+	// The Root of the Fixture is the home directory.
+	harness.Fixture
 	cloud *fakecloud.Cloud
-	cli   harness.CLI
 	// locations starts with the source.
 	locations, rcloneEnvironment []string
 }
@@ -90,45 +86,33 @@ type fixture struct {
 func newFixture(t *testing.T, config fakecloud.Config, size units.Bytes, destinationSchemes ...string) *fixture {
 	bucketserver.SkipWithoutRclone(t)
 	config.Regions = regions
-	f := &fixture{t: t, ctx: harness.NewTestContext(t), home: t.TempDir(), cloud: fakecloud.Start(t, config)}
+	f := &fixture{Fixture: harness.NewFixture(t, binaryPath, harness.TestTimeout), cloud: fakecloud.Start(t, config)}
 	if *coversAllFaults { // Its runs outlast the usual timeout.
-		f.ctx = t.Context()
+		f.Ctx = t.Context()
 	}
-	f.cli = harness.CLI{Binary: binaryPath, Environment: f.cloud.WriteHome(f.home)}
+	f.CLI.Environment = f.cloud.WriteHome(f.Root)
 	storeRegions := map[string]string{"s3": "us-west-2", "gs": "europe-west1", "az": "westeurope"}
 	for _, scheme := range append([]string{"s3"}, destinationSchemes...) {
 		server := f.cloud.StartStore(scheme, storeRegions[scheme])
 		environment := server.ListEnvironment()
 		f.rcloneEnvironment = append(f.rcloneEnvironment, environment...)
-		f.cli.Environment = append(f.cli.Environment, slices.DeleteFunc(environment, func(variable string) bool {
+		f.CLI.Environment = append(f.CLI.Environment, slices.DeleteFunc(environment, func(variable string) bool {
 			return strings.HasPrefix(variable, "AWS_") && !strings.HasPrefix(variable, "AWS_ENDPOINT_URL=")
 		})...)
 		f.locations = append(f.locations, scheme+"://bucket/run42")
-		require.NoError(t, server.CreateBucket(f.ctx, "bucket"))
+		require.NoError(t, server.CreateBucket(f.Ctx, "bucket"))
 	}
 	spec := dataset.Spec{Seed: 30, TotalBytes: size, ObjectCount: 60, Content: dataset.ContentBinary}
-	require.NoError(t, dataset.Generate(f.joinPath("data"), spec))
-	f.runRclone("copy", f.joinPath("data"), bucketserver.FormatRemote(f.locations[0]))
-	require.NoError(t, buildProfile().Save(f.joinPath("profile")))
+	require.NoError(t, dataset.Generate(f.JoinPath("data"), spec))
+	f.runRclone("copy", f.JoinPath("data"), bucketserver.FormatRemote(f.locations[0]))
+	require.NoError(t, buildProfile().Save(f.JoinPath("profile")))
 	return f
 }
 
-func (f *fixture) joinPath(name string) string { return filepath.Join(f.home, name) }
-
 func (f *fixture) runRclone(arguments ...string) string {
-	output, err := bucketserver.RunRclone(f.ctx, f.rcloneEnvironment, arguments...)
-	require.NoError(f.t, err)
+	output, err := bucketserver.RunRclone(f.Ctx, f.rcloneEnvironment, arguments...)
+	require.NoError(f.T, err)
 	return output
-}
-
-func fetchDocument[Document any](f *fixture, expectedExitCode int, arguments ...string) Document {
-	f.t.Helper()
-	return harness.RequireDocument[Document](f.ctx, f.t, f.cli, expectedExitCode, arguments...)
-}
-
-func (f *fixture) waitUntil(description string, condition func() bool) {
-	f.t.Helper()
-	harness.WaitUntil(f.ctx, f.t, pollInterval, description, condition)
 }
 
 type initDocument struct {
@@ -138,12 +122,12 @@ type initDocument struct {
 
 // runInit runs "hopcopy init", and adds the lines of settings to its section.
 func (f *fixture) runInit(settings string, flags ...string) initDocument {
-	document := fetchDocument[initDocument](f, 0,
-		append([]string{"init", "--profile", f.joinPath("profile")}, flags...)...)
-	path := f.joinPath(".config/hopcopy/hopcopy.conf")
+	document := harness.RequireDocument[initDocument](f, 0,
+		append([]string{"init", "--profile", f.JoinPath("profile")}, flags...)...)
+	path := f.JoinPath(".config/hopcopy/hopcopy.conf")
 	content, err := os.ReadFile(path)
-	require.NoError(f.t, err)
-	require.NoError(f.t, os.WriteFile(path, append(content, "list_interval = 500ms\n"+settings...), 0o600))
+	require.NoError(f.T, err)
+	require.NoError(f.T, os.WriteFile(path, append(content, "list_interval = 500ms\n"+settings...), 0o600))
 	return document
 }
 
@@ -157,22 +141,13 @@ func (f *fixture) listExistingVMs() []fakecloud.VM {
 
 // findVM returns the existing VM of region whose name starts with prefix.
 func (f *fixture) findVM(region, prefix string) fakecloud.VM {
-	f.t.Helper()
+	f.T.Helper()
 	vms := f.listExistingVMs()
 	index := slices.IndexFunc(vms, func(vm fakecloud.VM) bool {
 		return vm.Region == region && strings.HasPrefix(vm.Name, prefix)
 	})
-	require.GreaterOrEqual(f.t, index, 0, "no %s VM in %s", prefix, region)
+	require.GreaterOrEqual(f.T, index, 0, "no %s VM in %s", prefix, region)
 	return vms[index]
-}
-
-// waitForDelivery returns when the job has delivered more than fraction of its bytes.
-func (f *fixture) waitForDelivery(jobID string, fraction float64) {
-	f.waitUntil("the job delivers data", func() bool {
-		job := fetchDocument[harness.Job](f, 0, "job", "status", jobID)
-		require.False(f.t, job.HasStopped(), "%+v", job)
-		return job.State == "running" && float64(job.Destinations[0].BytesDelivered) > fraction*float64(job.BytesTotal)
-	})
 }
 
 func computeVMCost(vm fakecloud.VM, billedTime time.Duration) (usd float64) {
@@ -192,11 +167,11 @@ func (f *fixture) computeVMInvoice() (usd float64) {
 
 // requireDone checks every byte of each copy, the job's spend, and that no VM is left.
 func (f *fixture) requireDone(job harness.Job) {
-	f.t.Helper()
-	require.Equal(f.t, "done", job.State)
-	require.Empty(f.t, f.listExistingVMs())
-	require.NoError(f.t, job.CheckBill(f.computeVMInvoice()))
+	f.T.Helper()
+	require.Equal(f.T, "done", job.State)
+	require.Empty(f.T, f.listExistingVMs())
+	require.NoError(f.T, job.CheckBill(f.computeVMInvoice()))
 	for _, destination := range f.locations[1:] {
-		require.NoError(f.t, bucketserver.CompareCopy(f.ctx, f.rcloneEnvironment, f.locations[0], destination))
+		require.NoError(f.T, bucketserver.CompareCopy(f.Ctx, f.rcloneEnvironment, f.locations[0], destination))
 	}
 }

@@ -37,26 +37,26 @@ func TestRentedCoordinatorAcceptsAJoinTokenOnlyFromItsVM(t *testing.T) {
 		}
 	}))
 	f.runInit("")
-	job := fetchDocument[harness.Job](f, 0, f.buildCopyArguments("--detach")...)
+	job := f.RunJobCommand(0, f.buildCopyArguments("--detach")...)
 	isGateway := func(vm fakecloud.VM) bool { return strings.HasPrefix(vm.Name, "gw-") }
-	f.waitUntil("a gateway is created", func() bool { return slices.ContainsFunc(f.cloud.ListVMs(), isGateway) })
+	f.WaitUntil("a gateway is created", func() bool { return slices.ContainsFunc(f.cloud.ListVMs(), isGateway) })
 	vms := f.cloud.ListVMs()
 	gateway := vms[slices.IndexFunc(vms, isGateway)]
 	require.Equal(t, http.StatusUnauthorized,
 		f.redeemJoinToken(net.JoinHostPort(vms[0].Address, "7400"), ".config/hopcopy/cluster", gateway))
 	close(mayBoot)
-	f.requireDone(fetchDocument[harness.Job](f, 0, "job", "wait", job.ID))
+	f.requireDone(f.RunJobCommand(0, "job", "wait", job.ID))
 }
 
 // redeemJoinToken sends the token in the boot script of vm from this process, and returns the response's status.
 func (f *fixture) redeemJoinToken(coordinatorAddress, keyDirectory string, vm fakecloud.VM) int {
-	request, err := http.NewRequestWithContext(f.ctx, http.MethodPost, "https://"+coordinatorAddress+"/join/session", nil)
-	require.NoError(f.t, err)
+	request, err := http.NewRequestWithContext(f.Ctx, http.MethodPost, "https://"+coordinatorAddress+"/join/session", nil)
+	require.NoError(f.T, err)
 	request.Header.Set("Authorization", "Bearer "+regexp.MustCompile(`token=(\w+)`).FindStringSubmatch(vm.BootScript)[1])
-	credentials, err := pki.ReadCredentials(f.joinPath(keyDirectory+"/client.pem"), pki.RoleClient)
-	require.NoError(f.t, err)
+	credentials, err := pki.ReadCredentials(f.JoinPath(keyDirectory+"/client.pem"), pki.RoleClient)
+	require.NoError(f.T, err)
 	response, err := credentials.NewTransport(pki.HasRole(pki.RoleCoordinator)).RoundTrip(request)
-	require.NoError(f.t, err)
+	require.NoError(f.T, err)
 	defer response.Body.Close()
 	return response.StatusCode
 }
@@ -104,7 +104,7 @@ func TestCoordinatorWhoseKeyIsNotOnItsConsoleGetsNoLaunchConfig(t *testing.T) {
 		vm.BootScript = strings.Replace(vm.BootScript, "\n", "\necho "+cloud.FormatIdentity([]byte("another key"))+"\n", 1)
 	}}, units.MB, "gs")
 	f.runInit("")
-	result := f.cli.RunCommand(f.ctx, f.buildCopyArguments()...)
+	result := f.RunCommand(f.buildCopyArguments()...)
 	require.Contains(t, result.Stderr, "does not have the key that the VM's console shows")
 	require.Len(t, f.cloud.ListVMs(), 1)
 	require.Empty(t, f.listExistingVMs())

@@ -29,9 +29,9 @@ func TestInterruptDuringTheCreationOfTheCoordinatorLeavesNoVM(t *testing.T) {
 		return 0
 	}}, units.MB, "gs")
 	f.runInit("")
-	f.runRclone("copy", f.joinPath("data"), "gs:bucket/run42")
-	process := f.cli.StartCommand(f.ctx, "cp", "gs://bucket/run42", "s3://bucket/returned", "--max-cost", "20")
-	f.waitUntil("the coordinator is requested", hasPendingRequest.Load)
+	f.runRclone("copy", f.JoinPath("data"), "gs:bucket/run42")
+	process := f.StartCommand("cp", "gs://bucket/run42", "s3://bucket/returned", "--max-cost", "20")
+	f.WaitUntil("the coordinator is requested", hasPendingRequest.Load)
 	require.NoError(t, process.Process.Signal(syscall.SIGINT))
 	process.WaitForResult()
 	f.cloud.WaitForRequests()
@@ -43,11 +43,11 @@ func TestInitDropsAProviderOnlyAfterDeletingItsVMs(t *testing.T) {
 	t.Parallel()
 	f, _ := newThrottledFixture(t)
 	f.startJob()
-	require.Contains(t, f.cli.RunCommand(f.ctx, "init", "--provider", "aws").Stderr, "cannot drop")
+	require.Contains(t, f.RunCommand("init", "--provider", "aws").Stderr, "cannot drop")
 	f.applyToCoordinators((*fakecloud.Cloud).DestroyVM)
 	f.findVM(gcpRegion, "gw-")
-	fetchDocument[any](f, 0, "init", "--provider", "aws")
-	fetchDocument[any](f, 0, "cleanup")
+	f.RunJSONCommand(0, "init", "--provider", "aws")
+	f.RunJSONCommand(0, "cleanup")
 	require.Empty(t, f.listExistingVMs())
 	require.Empty(t, f.cloud.ListResources())
 }
@@ -56,8 +56,8 @@ func TestCleanupDeletesAtTheOtherProvidersIfALoginIsMissing(t *testing.T) {
 	t.Parallel()
 	f, _ := newThrottledFixture(t)
 	f.startJob()
-	require.NoError(t, os.Remove(f.joinPath(".config/linode-cli")))
-	result := f.cli.RunCommand(f.ctx, "cleanup", "--force")
+	require.NoError(t, os.Remove(f.JoinPath(".config/linode-cli")))
+	result := f.RunCommand("cleanup", "--force")
 	require.NotZero(t, result.ExitCode)
 	require.Contains(t, result.Stderr, "credentials for akamai")
 	require.Empty(t, f.listExistingVMs())
@@ -99,10 +99,10 @@ func TestRefusalAfterAPauseIsNotCharged(t *testing.T) {
 		},
 	}, 30*units.MB, "gs")
 	f.runInit("")
-	job := fetchDocument[harness.Job](f, 0, f.buildCopyArguments("--detach")...)
-	f.waitUntil("a VM is requested in "+fullRegion, hasPendingRequest.Load)
-	require.Equal(t, "paused", fetchDocument[harness.Job](f, 0, "job", "pause", job.ID).State)
-	bill := f.cli.RunCommand(f.ctx, "job", "report", job.ID, "--format", "bill").Stdout
+	job := f.RunJobCommand(0, f.buildCopyArguments("--detach")...)
+	f.WaitUntil("a VM is requested in "+fullRegion, hasPendingRequest.Load)
+	require.Equal(t, "paused", f.RunJobCommand(0, "job", "pause", job.ID).State)
+	bill := f.RunCommand("job", "report", job.ID, "--format", "bill").Stdout
 	require.Contains(t, bill, "VMs in "+sourceRegion)
 	require.NotRegexp(t, "VMs in "+fullRegion+" +[1-9]", bill)
 }

@@ -27,16 +27,16 @@ func newLostCancelFixture(t *testing.T) (*fixture, harness.Job) {
 		}
 	}})
 	job := f.startJob()
-	f.waitUntil("the job has claimed its destination", f.isDestinationClaimed)
-	process := f.cli.StartCommand(f.ctx, "job", "cancel", job.ID)
-	f.waitUntil("the cancel releases the destination", hasRelease.Load)
+	f.WaitUntil("the job has claimed its destination", f.isDestinationClaimed)
+	process := f.StartCommand("job", "cancel", job.ID)
+	f.WaitUntil("the cancel releases the destination", hasRelease.Load)
 	f.applyToCoordinators((*fakecloud.Cloud).DestroyVM)
 	for _, vm := range f.listExistingVMs() {
 		f.cloud.DestroyVM(vm.Name)
 	}
 	_ = process.Process.Kill() // It may have found the loss and exited.
 	process.WaitForResult()
-	lost := f.getJob(job.ID)
+	lost := f.GetJob(job.ID)
 	hasLoss.Store(true)
 	removeThrottle()
 	require.Equal(t, "canceled", lost.State)
@@ -52,18 +52,18 @@ func (f *fixture) isDestinationClaimed() bool {
 func TestRepeatedCancelCompletesTheCleanupOfALostJob(t *testing.T) {
 	t.Parallel()
 	f, lost := newLostCancelFixture(t)
-	require.Equal(t, "canceled", fetchDocument[harness.Job](f, 0, "job", "cancel", lost.ID).State)
+	require.Equal(t, "canceled", f.RunJobCommand(0, "job", "cancel", lost.ID).State)
 	require.False(t, f.isDestinationClaimed())
 }
 
 func TestLostCanceledJobNeitherPaysForNorBlocksTheNextJob(t *testing.T) {
 	t.Parallel()
 	f, lost := newLostCancelFixture(t)
-	f.cli.Environment = append(f.cli.Environment, "HOPCOPY_MONTHLY_BUDGET=20")
-	next := fetchDocument[harness.Job](f, 0, f.buildCopyArguments()...)
+	f.CLI.Environment = append(f.CLI.Environment, "HOPCOPY_MONTHLY_BUDGET=20")
+	next := f.RunJobCommand(0, f.buildCopyArguments()...)
 	require.NotEqual(t, lost.ID, next.ID)
-	require.Contains(t, f.cli.RunCommand(f.ctx, "job", "report", next.ID, "--format", "bill").Stdout, "Rented coordinator")
-	require.InDelta(t, lost.SpentUSD, f.getJob(lost.ID).SpentUSD, 0.001)
+	require.Contains(t, f.RunCommand("job", "report", next.ID, "--format", "bill").Stdout, "Rented coordinator")
+	require.InDelta(t, lost.SpentUSD, f.GetJob(lost.ID).SpentUSD, 0.001)
 	require.False(t, f.isDestinationClaimed())
 }
 
@@ -71,15 +71,15 @@ func TestDestinationOfACanceledJobIsFreeAfterItsWorkBucketIsDeleted(t *testing.T
 	t.Parallel()
 	f, _ := newThrottledFixture(t)
 	job := f.startJob()
-	f.waitUntil("the job has claimed its destination", f.isDestinationClaimed)
-	fetchDocument[any](f, 0, "cleanup", "--force")
-	withoutBudget := f.cli
-	withoutBudget.Environment = append(slices.Clone(f.cli.Environment), "HOPCOPY_MONTHLY_BUDGET=0.1")
-	harness.RequireDocument[any](f.ctx, t, withoutBudget, 0, "job", "cancel", job.ID)
-	fetchDocument[any](f, 0, "cleanup", "--work-bucket", "--discard-history")
+	f.WaitUntil("the job has claimed its destination", f.isDestinationClaimed)
+	f.RunJSONCommand(0, "cleanup", "--force")
+	withoutBudget := f.CLI
+	withoutBudget.Environment = append(slices.Clone(f.CLI.Environment), "HOPCOPY_MONTHLY_BUDGET=0.1")
+	f.WithCLI(withoutBudget).RunJSONCommand(0, "job", "cancel", job.ID)
+	f.RunJSONCommand(0, "cleanup", "--work-bucket", "--discard-history")
 	require.True(t, f.isDestinationClaimed())
-	f.runRclone("copy", f.joinPath("profile"), "gs:bucket/small")
-	fetchDocument[any](f, 0, "cp", "gs://bucket/small", f.locations[1], "--max-cost", "20")
+	f.runRclone("copy", f.JoinPath("profile"), "gs:bucket/small")
+	f.RunJSONCommand(0, "cp", "gs://bucket/small", f.locations[1], "--max-cost", "20")
 }
 
 func TestWorkBucketIsDeletedAfterARotationOfTheReadToken(t *testing.T) {
@@ -87,7 +87,7 @@ func TestWorkBucketIsDeletedAfterARotationOfTheReadToken(t *testing.T) {
 	f := newFixture(t, fakecloud.Config{}, units.MB)
 	_, bucketName, _ := strings.Cut(f.runInit("").WorkStores[0], "=s3://")
 	f.runRclone("touch", "s3:"+bucketName+"/.hopcopy/read-token-salt")
-	fetchDocument[any](f, 0, "cleanup", "--work-bucket", "--discard-history")
+	f.RunJSONCommand(0, "cleanup", "--work-bucket", "--discard-history")
 	require.Equal(t, "bucket/\n", f.runRclone("lsf", "s3:"))
 }
 
@@ -110,13 +110,13 @@ func TestUndeliveredLossOfAJobPrecedesItsDoneEvent(t *testing.T) {
 		defer mutex.Unlock()
 		events = append(events, body.Event)
 	}))
-	f.cli.Environment = append(f.cli.Environment, "HOPCOPY_WEBHOOK=http://"+address)
+	f.CLI.Environment = append(f.CLI.Environment, "HOPCOPY_WEBHOOK=http://"+address)
 	job := f.startJob()
-	fetchDocument[any](f, 0, "cleanup", "--force")
+	f.RunJSONCommand(0, "cleanup", "--force")
 	removeThrottle()
-	require.Equal(t, "done", fetchDocument[harness.Job](f, 0, "job", "resume", job.ID).State)
+	require.Equal(t, "done", f.RunJobCommand(0, "job", "resume", job.ID).State)
 	acceptsCommand.Store(true)
-	fetchDocument[any](f, 0, "job", "list")
+	f.RunJSONCommand(0, "job", "list")
 	mutex.Lock()
 	defer mutex.Unlock()
 	require.Equal(t, []string{"paused", "done"}, slices.Compact(events)) // Delivery is at least once.

@@ -23,49 +23,49 @@ func TestMixedClusterDeliversADirectoryToTwoBuckets(t *testing.T) {
 	f := newFixture(t, installGates(fakecloud.Config{}, releaseGate), 20*units.MB, "gs")
 	profilePath, err := filepath.Abs("../../docs/on-premises-profile")
 	require.NoError(t, err)
-	fetchDocument[any](f, 0, "cluster", "credentials", f.joinPath("keys"), "--profile", profilePath,
+	f.RunJSONCommand(0, "cluster", "credentials", f.JoinPath("keys"), "--profile", profilePath,
 		"--region", siteRegion, "--region", gcpRegion)
-	fetchDocument[any](f, 0, "work-store", "init", f.joinPath("work"))
+	f.RunJSONCommand(0, "work-store", "init", f.JoinPath("work"))
 	address := net.JoinHostPort(f.cloud.Address, "7400")
-	cloudFlags := []string{"--credentials", f.joinPath("keys/authority.pem"), "--provisioner", "pool,gcp,aws"}
-	operator := f.cli
+	cloudFlags := []string{"--credentials", f.JoinPath("keys/authority.pem"), "--provisioner", "pool,gcp,aws"}
+	operator := f.CLI
 	startProcess := func(arguments ...string) *harness.Process {
-		process := operator.StartCommand(f.ctx, append(arguments, "--server", address)...)
+		process := operator.StartCommand(f.Ctx, append(arguments, "--server", address)...)
 		t.Cleanup(func() { _ = process.Process.Kill(); t.Log(process.WaitForResult().Stderr) })
 		return process
 	}
 	coordinatorArguments := slices.Concat([]string{
-		"coordinator", "--bootstrap", "--state-dir", f.joinPath("state"), "--list-interval", "500ms",
-		"--work-store", f.joinPath("work"), "--profile", profilePath,
+		"coordinator", "--bootstrap", "--state-dir", f.JoinPath("state"), "--list-interval", "500ms",
+		"--work-store", f.JoinPath("work"), "--profile", profilePath,
 	}, cloudFlags)
 	coordinator := startProcess(coordinatorArguments...)
 	var hosts []*harness.Process
 	for index, region := range []string{siteRegion, siteRegion, siteRegion, gcpRegion} {
-		hosts = append(hosts, startProcess("gateway", "--credentials", f.joinPath("keys/join-"+region+".pem"),
+		hosts = append(hosts, startProcess("gateway", "--credentials", f.JoinPath("keys/join-"+region+".pem"),
 			"--listen", net.JoinHostPort(f.cloud.Address, fmt.Sprint(7401+index))))
 	}
-	f.cli.Flags = []string{"--server", address, "--credentials", f.joinPath("keys/client.pem")}
-	f.waitUntil("only the site's hosts have joined", func() bool {
-		return len(fetchDocument[harness.Status](f, 0, "cluster", "status").Hosts) == 3 &&
+	f.CLI.Flags = []string{"--server", address, "--credentials", f.JoinPath("keys/client.pem")}
+	f.WaitUntil("only the site's hosts have joined", func() bool {
+		return len(f.GetStatus().Hosts) == 3 &&
 			strings.Contains(hosts[3].ReadStderr(), "rents VMs")
 	})
-	quoted := fetchDocument[harness.Plan](f, 0,
+	quoted := harness.RequireDocument[harness.Plan](f, 0,
 		"plan", "--from", siteRegion, "--to", gcpRegion, "--size", "100TB", "--max-cost", "1000")
 	require.InDelta(t, 0.95*uplinkGbps, quoted.ThroughputGbps, 0.05*uplinkGbps)
 
-	f.locations = []string{siteRegion + "=" + f.joinPath("data"), gcpRegion + "=" + f.joinPath("copy")}
-	require.Contains(t, f.cli.RunCommand(f.ctx, f.buildCopyArguments()...).Stderr, "cannot reach the directory")
+	f.locations = []string{siteRegion + "=" + f.JoinPath("data"), gcpRegion + "=" + f.JoinPath("copy")}
+	require.Contains(t, f.RunCommand(f.buildCopyArguments()...).Stderr, "cannot reach the directory")
 	require.Empty(t, f.cloud.ListVMs())
 
 	f.locations = []string{f.locations[0], "gs://bucket/copy", "s3://bucket/copy"}
-	job := fetchDocument[harness.Job](f, 0, f.buildCopyArguments("--detach")...)
+	job := f.RunJobCommand(0, f.buildCopyArguments("--detach")...)
 	// The next leader has to stop each gateway with the provisioner that started it.
-	f.waitUntil("the job is finishing", releaseGate.isReached.Load)
+	f.WaitUntil("the job is finishing", releaseGate.isReached.Load)
 	require.NoError(t, coordinator.Process.Kill())
 	coordinator.WaitForResult()
 	startProcess(coordinatorArguments...)
 	releaseGate.open()
-	job = fetchDocument[harness.Job](f, 0, "job", "wait", job.ID)
+	job = f.RunJobCommand(0, "job", "wait", job.ID)
 	require.Empty(t, job.FindEvents("stop_unconfirmed"))
 	require.Empty(t, f.listExistingVMs())
 	var invoiceUSD float64
@@ -74,8 +74,8 @@ func TestMixedClusterDeliversADirectoryToTwoBuckets(t *testing.T) {
 	}
 	require.NoError(t, job.CheckBill(invoiceUSD))
 	for _, destination := range f.locations[1:] {
-		require.NoError(t, bucketserver.CompareCopy(f.ctx, f.rcloneEnvironment, f.joinPath("data"), destination))
+		require.NoError(t, bucketserver.CompareCopy(f.Ctx, f.rcloneEnvironment, f.JoinPath("data"), destination))
 	}
-	harness.RequireDocument[any](f.ctx, t, operator, 0, append([]string{"cleanup"}, cloudFlags...)...)
+	f.WithCLI(operator).RunJSONCommand(0, append([]string{"cleanup"}, cloudFlags...)...)
 	require.Empty(t, f.cloud.ListResources())
 }

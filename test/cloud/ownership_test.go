@@ -21,18 +21,18 @@ func TestWorkStoreOfAnotherClusterIsRefusedBeforeAnyWrite(t *testing.T) {
 	const workStoreURL = "s3://bucket/work"
 	f.runInit("", "--work-store", workStoreURL)
 	second := f.buildSecondCLI()
-	initArguments := []string{"init", "--profile", f.joinPath("profile"), "--work-store", workStoreURL}
-	harness.RequireDocument[any](f.ctx, t, second, 0, initArguments...) // No cluster has claimed it yet.
-	f.requireDone(fetchDocument[harness.Job](f, 0, f.buildCopyArguments()...))
+	initArguments := []string{"init", "--profile", f.JoinPath("profile"), "--work-store", workStoreURL}
+	f.WithCLI(second).RunJSONCommand(0, initArguments...) // No cluster has claimed it yet.
+	f.requireDone(f.RunJobCommand(0, f.buildCopyArguments()...))
 	files := f.runRclone("lsl", "s3:bucket/work")
 
 	requireRefused := func(arguments ...string) {
-		result := second.RunCommand(f.ctx, arguments...)
+		result := second.RunCommand(f.Ctx, arguments...)
 		require.NotZero(t, result.ExitCode)
 		require.Contains(t, result.Stderr, "belongs to another cluster")
 	}
 	requireRefused("cp", "s3://bucket/run42", "gs://bucket/other", "--max-cost", "20")
-	require.NoError(t, os.RemoveAll(f.joinPath("second")))
+	require.NoError(t, os.RemoveAll(f.JoinPath("second")))
 	requireRefused(initArguments...)
 	require.Equal(t, 1, f.countCoordinators())
 	require.ElementsMatch(t, strings.Split(files, "\n"), strings.Split(f.runRclone("lsl", "s3:bucket/work"), "\n"))
@@ -55,26 +55,26 @@ func TestCoordinatorThatBootsAfterAnotherClustersClaimKeepsItsHistory(t *testing
 	const workStoreURL = "s3://bucket/work"
 	f.runInit("", "--work-store", workStoreURL)
 	second := f.buildSecondCLI()
-	harness.RequireDocument[any](f.ctx, t, second, 0,
-		"init", "--profile", f.joinPath("profile"), "--work-store", workStoreURL)
-	secondCopy := second.StartCommand(f.ctx, "cp", "s3://bucket/run42", "gs://bucket/other", "--max-cost", "20")
-	f.waitUntil("the second cluster rents its coordinator", isRentalHeld.Load)
+	f.WithCLI(second).RunJSONCommand(0,
+		"init", "--profile", f.JoinPath("profile"), "--work-store", workStoreURL)
+	secondCopy := second.StartCommand(f.Ctx, "cp", "s3://bucket/run42", "gs://bucket/other", "--max-cost", "20")
+	f.WaitUntil("the second cluster rents its coordinator", isRentalHeld.Load)
 
-	job := fetchDocument[harness.Job](f, 0, f.buildCopyArguments()...)
-	readBill := func() string { return f.cli.RunCommand(f.ctx, "job", "report", job.ID, "--format", "bill").Stdout }
+	job := f.RunJobCommand(0, f.buildCopyArguments()...)
+	readBill := func() string { return f.RunCommand("job", "report", job.ID, "--format", "bill").Stdout }
 	bill := readBill()
 	require.Contains(t, bill, "Rented coordinator-")
 	files := f.runRclone("lsl", "s3:bucket/work")
 	close(ownerDone)
 
-	f.waitUntil("the second coordinator has deleted itself", func() bool {
+	f.WaitUntil("the second coordinator has deleted itself", func() bool {
 		return f.countCoordinators() == 2 && len(f.listExistingVMs()) == 0
 	})
 	_ = secondCopy.Process.Signal(os.Interrupt) // It may have exited already.
 	require.NotZero(t, secondCopy.WaitForResult().ExitCode)
 	require.ElementsMatch(t, strings.Split(files, "\n"), strings.Split(f.runRclone("lsl", "s3:bucket/work"), "\n"))
 	require.Equal(t, bill, readBill())
-	fetchDocument[harness.Job](f, 0, f.buildCopyArguments()...)
+	f.RunJobCommand(0, f.buildCopyArguments()...)
 	require.Equal(t, bill, readBill(), "after the owner's next coordinator")
 }
 
@@ -83,9 +83,9 @@ func TestInitDoesNotReplaceTheMissingKeysOfAUsedWorkStore(t *testing.T) {
 	f := newFixture(t, fakecloud.Config{}, units.MB)
 	f.runInit("", "--work-store", "s3://bucket/work")
 	f.runRclone("touch", "s3:bucket/work/.hopcopy/claims/cluster-0123456789abcdef.1")
-	keys := f.joinPath(".config/hopcopy/cluster")
+	keys := f.JoinPath(".config/hopcopy/cluster")
 	require.NoError(t, os.RemoveAll(keys))
-	result := f.cli.RunCommand(f.ctx, "init")
+	result := f.RunCommand("init")
 	require.NotZero(t, result.ExitCode)
 	require.Contains(t, result.Stderr, "restore that directory")
 	require.NoDirExists(t, keys)
@@ -95,8 +95,8 @@ func TestCleanupReportsWhetherItHasDeletedTheWorkBucket(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, fakecloud.Config{}, units.MB)
 	for _, flags := range [][]string{nil, {"--work-store", "s3://bucket/work"}} {
-		fetchDocument[any](f, 0, append([]string{"init", "--profile", f.joinPath("profile")}, flags...)...)
-		document := fetchDocument[map[string]any](f, 0, "cleanup", "--work-bucket", "--discard-history")
+		f.RunJSONCommand(0, append([]string{"init", "--profile", f.JoinPath("profile")}, flags...)...)
+		document := harness.RequireDocument[map[string]any](f, 0, "cleanup", "--work-bucket", "--discard-history")
 		require.Equal(t, flags == nil, document["work_bucket_deleted"], "%q", flags)
 	}
 }
@@ -106,22 +106,22 @@ func TestSecondConfigurationFileCannotDeleteTheWorkBucketOfTheFirst(t *testing.T
 	f := newFixture(t, fakecloud.Config{}, units.MB)
 	f.runInit("")
 	buckets := f.runRclone("lsf", "s3:")
-	trialPath := f.joinPath(".config/hopcopy/trial.conf")
+	trialPath := f.JoinPath(".config/hopcopy/trial.conf")
 	require.NoError(t, os.WriteFile(trialPath, nil, 0o600))
-	require.Contains(t, f.cli.RunCommand(f.ctx, "init", "--config", trialPath).Stderr, "share the cluster")
+	require.Contains(t, f.RunCommand("init", "--config", trialPath).Stderr, "share the cluster")
 
-	content, err := os.ReadFile(f.joinPath(".config/hopcopy/hopcopy.conf"))
+	content, err := os.ReadFile(f.JoinPath(".config/hopcopy/hopcopy.conf"))
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(trialPath, content, 0o600))
 	require.Contains(
 		t,
-		f.cli.RunCommand(f.ctx, "cleanup", "--work-bucket", "--discard-history", "--config", trialPath).Stderr,
+		f.RunCommand("cleanup", "--work-bucket", "--discard-history", "--config", trialPath).Stderr,
 		"share the cluster",
 	)
 	require.Equal(t, buckets, f.runRclone("lsf", "s3:"))
 
-	require.NoError(t, os.Rename(trialPath, f.joinPath(".config/hopcopy/hopcopy.conf.bak")))
-	fetchDocument[any](f, 0, "cleanup", "--work-bucket", "--discard-history")
+	require.NoError(t, os.Rename(trialPath, f.JoinPath(".config/hopcopy/hopcopy.conf.bak")))
+	f.RunJSONCommand(0, "cleanup", "--work-bucket", "--discard-history")
 	require.Equal(t, "bucket/\n", f.runRclone("lsf", "s3:"))
 }
 
@@ -130,40 +130,40 @@ func TestInitRecreatesADeletedWorkBucket(t *testing.T) {
 	f := newFixture(t, fakecloud.Config{}, units.MB)
 	_, bucketName, _ := strings.Cut(f.runInit("").WorkStores[0], "=s3://")
 	f.runRclone("purge", "s3:"+bucketName)
-	require.Contains(t, f.cli.RunCommand(f.ctx, "job", "list").Stderr, "hopcopy init")
-	fetchDocument[any](f, 0, "init")
-	require.Empty(t, fetchDocument[harness.JobList](f, 0, "job", "list").Jobs)
+	require.Contains(t, f.RunCommand("job", "list").Stderr, "hopcopy init")
+	f.RunJSONCommand(0, "init")
+	require.Empty(t, f.ListJobs())
 }
 
-func TestOnlyAnEndedJobCedesItsDestinationToAnotherSourceRegion(t *testing.T) {
+func TestOnlyAnEndedJobReleasesItsDestinationToAnotherSourceRegion(t *testing.T) {
 	t.Parallel()
 	f, removeThrottle := newThrottledFixture(t)
 	job := f.startJob()
-	f.waitUntil("the job has claimed its destination", func() bool {
+	f.WaitUntil("the job has claimed its destination", func() bool {
 		return strings.Contains(f.runRclone("lsf", "--recursive", "gs:bucket"), "owner.json")
 	})
-	fetchDocument[any](f, 0, "cleanup", "--force")
+	f.RunJSONCommand(0, "cleanup", "--force")
 	removeThrottle()
-	f.runRclone("copy", f.joinPath("profile"), "gs:bucket/small")
+	f.runRclone("copy", f.JoinPath("profile"), "gs:bucket/small")
 	arguments := []string{"cp", "gs://bucket/small", f.locations[1], "--max-cost", "20"}
-	require.Contains(t, fetchDocument[harness.Job](f, 1, arguments...).Reason, "another unfinished job")
+	require.Contains(t, f.RunJobCommand(1, arguments...).Reason, "another unfinished job")
 
-	withoutBudget := f.cli
-	withoutBudget.Environment = append(slices.Clone(f.cli.Environment), "HOPCOPY_MONTHLY_BUDGET=0.1")
+	withoutBudget := f.CLI
+	withoutBudget.Environment = append(slices.Clone(f.CLI.Environment), "HOPCOPY_MONTHLY_BUDGET=0.1")
 	require.Equal(t, "canceled",
-		harness.RequireDocument[harness.Job](f.ctx, t, withoutBudget, 0, "job", "cancel", job.ID).State)
+		f.WithCLI(withoutBudget).RunJobCommand(0, "job", "cancel", job.ID).State)
 	require.Contains(t, f.runRclone("cat", "gs:bucket/run42/.hopcopy/owner.json"), job.ID)
-	require.Equal(t, "done", fetchDocument[harness.Job](f, 0, arguments...).State)
+	require.Equal(t, "done", f.RunJobCommand(0, arguments...).State)
 }
 
 func TestDestinationMayNotOverlapTheWorkStoreOfAnotherRegion(t *testing.T) {
 	t.Parallel()
 	f, _ := newThrottledFixture(t)
-	fetchDocument[any](f, 0, "init", "--region", gcpRegion, "--work-store", "gs://bucket/state/work")
+	f.RunJSONCommand(0, "init", "--region", gcpRegion, "--work-store", "gs://bucket/state/work")
 	requireRejected := func(flags ...string) {
 		for _, destination := range []string{"gs://bucket/state", "gs://bucket/state/work/inner"} {
 			arguments := []string{"cp", "s3://bucket/run42", destination, "--max-cost", "20", "--detach"}
-			result := f.cli.RunCommand(f.ctx, append(arguments, flags...)...)
+			result := f.RunCommand(append(arguments, flags...)...)
 			require.Equal(t, 2, result.ExitCode, result.Stderr)
 			require.Contains(t, result.Stderr, "the work store")
 		}
@@ -172,5 +172,5 @@ func TestDestinationMayNotOverlapTheWorkStoreOfAnotherRegion(t *testing.T) {
 	require.Empty(t, f.cloud.ListVMs())
 	f.startJob()
 	requireRejected("--server", f.findVM(sourceRegion, "coordinator-").Address+":7400",
-		"--credentials", f.joinPath(".config/hopcopy/cluster/client.pem"))
+		"--credentials", f.JoinPath(".config/hopcopy/cluster/client.pem"))
 }

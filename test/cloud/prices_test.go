@@ -14,8 +14,8 @@ import (
 
 // writePrices returns a file that prices all egress at $1 per MB.
 func (f *fixture) writePrices() string {
-	path := f.joinPath("prices.csv")
-	require.NoError(f.t, os.WriteFile(path, []byte("src,dst,usd_per_gb\n*,*,1000\n"), 0o600))
+	path := f.JoinPath("prices.csv")
+	require.NoError(f.T, os.WriteFile(path, []byte("src,dst,usd_per_gb\n*,*,1000\n"), 0o600))
 	return path
 }
 
@@ -23,10 +23,10 @@ func TestRunningCoordinatorRefusesOtherPrices(t *testing.T) {
 	t.Parallel()
 	f, _ := newThrottledFixture(t)
 	f.startJob()
-	result := f.cli.RunCommand(f.ctx, "cp", f.locations[0], "gs://bucket/other", "--max-cost", "20", "--detach",
+	result := f.RunCommand("cp", f.locations[0], "gs://bucket/other", "--max-cost", "20", "--detach",
 		"--prices", f.writePrices())
 	require.Contains(t, result.Stderr, "other prices")
-	require.Len(t, fetchDocument[harness.JobList](f, 0, "job", "list").Jobs, 1)
+	require.Len(t, f.ListJobs(), 1)
 }
 
 func TestCapOfARunningJobCanBeRaisedAfterAProfileUpdate(t *testing.T) {
@@ -35,8 +35,8 @@ func TestCapOfARunningJobCanBeRaisedAfterAProfileUpdate(t *testing.T) {
 	job := f.startJob()
 	updated := buildProfile()
 	updated.Links[len(updated.Links)-1].RatePerVM *= 2
-	require.NoError(t, updated.Save(f.joinPath("profile")))
-	resumed := fetchDocument[harness.Job](f, 0, "job", "resume", job.ID, "--max-cost", "30", "--detach")
+	require.NoError(t, updated.Save(f.JoinPath("profile")))
+	resumed := f.RunJobCommand(0, "job", "resume", job.ID, "--max-cost", "30", "--detach")
 	require.InDelta(t, 30, resumed.MaxCostUSD, 1e-6)
 }
 
@@ -44,10 +44,10 @@ func TestJobKeepsItsPricesOnTheNextCoordinator(t *testing.T) {
 	t.Parallel()
 	f, removeThrottle := newThrottledFixture(t)
 	arguments := f.buildCopyArguments("--detach", "--compress", "off", "--max-cost", "500", "--prices", f.writePrices())
-	job := fetchDocument[harness.Job](f, 0, arguments...)
-	paused := fetchDocument[harness.Job](f, 0, "job", "pause", job.ID)
+	job := f.RunJobCommand(0, arguments...)
+	paused := f.RunJobCommand(0, "job", "pause", job.ID)
 	removeThrottle()
-	resumed := fetchDocument[harness.Job](f, 0, "job", "resume", job.ID)
+	resumed := f.RunJobCommand(0, "job", "resume", job.ID)
 	f.requireDone(resumed)
 	require.Greater(t, resumed.SpentUSD-paused.SpentUSD, 4.165+2, "a coordinator, and most of 3 MB")
 }
@@ -57,26 +57,26 @@ func TestInitSavesThePrices(t *testing.T) {
 	f := newFixture(t, fakecloud.Config{}, units.MB)
 	f.runInit("", "--prices", f.writePrices())
 	arguments := []string{"plan", "--from", sourceRegion, "--to", gcpRegion, "--size", "1GB", "--max-cost", "20"}
-	fetchDocument[any](f, harness.ExitRefused, arguments...)
+	f.RunJSONCommand(harness.ExitRefused, arguments...)
 }
 
 func TestJobKeepsItsPricesAfterADefaultFileAPartialChoiceAndARejectedCommand(t *testing.T) {
 	t.Parallel()
 	f, removeThrottle := newThrottledFixture(t)
 	arguments := f.buildCopyArguments("--detach", "--compress", "off", "--max-cost", "500")
-	job := fetchDocument[harness.Job](f, 0, append(arguments, "--prices", f.writePrices())...)
-	paused := fetchDocument[harness.Job](f, 0, "job", "pause", job.ID)
-	lowPrices := f.joinPath("low-prices.csv")
+	job := f.RunJobCommand(0, append(arguments, "--prices", f.writePrices())...)
+	paused := f.RunJobCommand(0, "job", "pause", job.ID)
+	lowPrices := f.JoinPath("low-prices.csv")
 	require.NoError(t, os.WriteFile(lowPrices, []byte("src,dst,usd_per_gb\n*,*,0.01\n"), 0o600))
 
-	partial := f.cli.RunCommand(f.ctx, "job", "resume", job.ID, "--detach", "--profile", f.joinPath("profile"))
+	partial := f.RunCommand("job", "resume", job.ID, "--detach", "--profile", f.JoinPath("profile"))
 	require.Contains(t, partial.Stderr, "pass both --profile and --prices")
-	rejected := f.cli.RunCommand(f.ctx, append(arguments, "--prices", lowPrices, "--exclude", "*.tmp")...)
+	rejected := f.RunCommand(append(arguments, "--prices", lowPrices, "--exclude", "*.tmp")...)
 	require.Contains(t, rejected.Stderr, "but a different")
 
 	removeThrottle()
-	f.cli.Environment = append(f.cli.Environment, "HOPCOPY_PRICES="+lowPrices)
-	resumed := fetchDocument[harness.Job](f, 0, "job", "resume", job.ID)
+	f.CLI.Environment = append(f.CLI.Environment, "HOPCOPY_PRICES="+lowPrices)
+	resumed := f.RunJobCommand(0, "job", "resume", job.ID)
 	f.requireDone(resumed)
 	require.Greater(t, resumed.SpentUSD-paused.SpentUSD, 4.165+2, "a coordinator, and most of 3 MB")
 }
@@ -84,20 +84,20 @@ func TestJobKeepsItsPricesAfterADefaultFileAPartialChoiceAndARejectedCommand(t *
 func TestJobKeepsThePricesOfAnAcceptedResume(t *testing.T) {
 	t.Parallel()
 	f, _ := newThrottledFixture(t)
-	job := fetchDocument[harness.Job](f, 0, f.buildCopyArguments("--detach", "--compress", "off", "--max-cost", "500")...)
-	fetchDocument[any](f, 0, "job", "pause", job.ID)
-	fetchDocument[any](f, 0, "job", "resume", job.ID, "--detach", "--prices", f.writePrices())
-	partial := f.cli.RunCommand(f.ctx, "job", "resume", job.ID, "--detach", "--profile", f.joinPath("profile"))
+	job := f.RunJobCommand(0, f.buildCopyArguments("--detach", "--compress", "off", "--max-cost", "500")...)
+	f.RunJSONCommand(0, "job", "pause", job.ID)
+	f.RunJSONCommand(0, "job", "resume", job.ID, "--detach", "--prices", f.writePrices())
+	partial := f.RunCommand("job", "resume", job.ID, "--detach", "--profile", f.JoinPath("profile"))
 	require.Contains(t, partial.Stderr, "pass both --profile and --prices")
 }
 
 func TestInitSavesThePricesThatTheVariableAlsoNames(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, fakecloud.Config{}, units.MB)
-	environment := f.cli.Environment
-	f.cli.Environment = append(slices.Clone(environment), "HOPCOPY_PRICES="+f.writePrices())
+	environment := f.CLI.Environment
+	f.CLI.Environment = append(slices.Clone(environment), "HOPCOPY_PRICES="+f.writePrices())
 	f.runInit("", "--prices", f.writePrices())
-	f.cli.Environment = environment
+	f.CLI.Environment = environment
 	arguments := []string{"plan", "--from", sourceRegion, "--to", gcpRegion, "--size", "1GB", "--max-cost", "20"}
-	fetchDocument[any](f, harness.ExitRefused, arguments...)
+	f.RunJSONCommand(harness.ExitRefused, arguments...)
 }

@@ -43,22 +43,18 @@ func newThrottledFixtureWithConfig(t *testing.T, config fakecloud.Config) (_ *fi
 
 // startJob returns once a detached job has a gateway at each end.
 func (f *fixture) startJob() harness.Job {
-	job := fetchDocument[harness.Job](f, 0, f.buildCopyArguments("--detach", "--compress", "off")...)
-	f.waitUntil("the job is running", func() bool { return f.getJob(job.ID).State == "running" })
+	job := f.RunJobCommand(0, f.buildCopyArguments("--detach", "--compress", "off")...)
+	f.WaitUntil("the job is running", func() bool { return f.GetJob(job.ID).State == "running" })
 	return job
-}
-
-func (f *fixture) getJob(id string) harness.Job {
-	return fetchDocument[harness.Job](f, 0, "job", "status", id)
 }
 
 // blockCoordinatorPort rejects the connections of this machine, but not those of the VMs.
 func (f *fixture) blockCoordinatorPort() (unblock func()) {
 	address := f.findVM(sourceRegion, "coordinator-").Address
 	table := "table ip firewall_" + strings.ReplaceAll(address, ".", "_")
-	require.NoError(f.t, exec.Command("nft", fmt.Sprintf("%s { chain output { type filter hook output priority 0; "+
+	require.NoError(f.T, exec.Command("nft", fmt.Sprintf("%s { chain output { type filter hook output priority 0; "+
 		"ip daddr %s tcp dport 7400 reject with tcp reset; }; }", table, address)).Run())
-	return func() { require.NoError(f.t, exec.Command("nft", "delete "+table).Run()) }
+	return func() { require.NoError(f.T, exec.Command("nft", "delete "+table).Run()) }
 }
 
 // countCoordinators counts those that commands have rented. The name of a standby extends that of its first coordinator.
@@ -73,10 +69,10 @@ func (f *fixture) applyToCoordinators(fault coordinatorFault) {
 	}
 }
 
-// buildSecondCLI returns a CLI with the same credentials, and the configuration directory "second" of f.home.
+// buildSecondCLI returns a CLI with the same credentials, and the configuration directory "second" of f.Root.
 func (f *fixture) buildSecondCLI() harness.CLI {
-	second := f.cli
-	second.Environment = append(slices.Clone(f.cli.Environment), "XDG_CONFIG_HOME="+f.joinPath("second"))
+	second := f.CLI
+	second.Environment = append(slices.Clone(f.CLI.Environment), "XDG_CONFIG_HOME="+f.JoinPath("second"))
 	return second
 }
 
@@ -86,45 +82,45 @@ func TestUnreachableCoordinatorIsNeitherReportedAsLostNorDeleted(t *testing.T) {
 	job := f.startJob()
 	unblock := f.blockCoordinatorPort()
 	for _, arguments := range [][]string{{"job", "pause", job.ID}, {"cleanup"}, f.buildCopyArguments()} {
-		result := f.cli.RunCommand(f.ctx, arguments...)
+		result := f.RunCommand(arguments...)
 		require.Equal(t, 1, result.ExitCode, "%v: %s", arguments, result.Stdout)
 		require.Contains(t, result.Stderr, "unreachable from this machine")
 	}
 	unblock()
 	removeThrottle()
-	f.requireDone(fetchDocument[harness.Job](f, 0, "job", "wait", job.ID))
+	f.requireDone(f.RunJobCommand(0, "job", "wait", job.ID))
 	require.Equal(t, 1, f.countCoordinators())
 }
 
 func TestCopiedConfigurationUsesTheRunningCoordinator(t *testing.T) {
 	t.Parallel()
 	f, removeThrottle := newThrottledFixture(t)
-	require.NoError(t, exec.Command("cp", "-aT", f.joinPath(".config"), f.joinPath("second")).Run())
+	require.NoError(t, exec.Command("cp", "-aT", f.JoinPath(".config"), f.JoinPath("second")).Run())
 	job := f.startJob()
-	f.cli = f.buildSecondCLI()
-	require.Equal(t, "running", f.getJob(job.ID).State)
+	f.CLI = f.buildSecondCLI()
+	require.Equal(t, "running", f.GetJob(job.ID).State)
 	require.Equal(t, job.ID, f.startJob().ID)
 	removeThrottle()
-	f.requireDone(fetchDocument[harness.Job](f, 0, "job", "wait", job.ID))
+	f.requireDone(f.RunJobCommand(0, "job", "wait", job.ID))
 	require.Equal(t, 1, f.countCoordinators())
 }
 
 func TestCopiedConfigurationFindsACoordinatorInARegionWithoutItsWorkStore(t *testing.T) {
 	t.Parallel()
 	f, removeThrottle := newThrottledFixture(t)
-	require.NoError(t, exec.Command("cp", "-aT", f.joinPath(".config"), f.joinPath("second")).Run())
-	f.runRclone("copy", f.joinPath("data"), "gs:bucket/run42")
+	require.NoError(t, exec.Command("cp", "-aT", f.JoinPath(".config"), f.JoinPath("second")).Run())
+	f.runRclone("copy", f.JoinPath("data"), "gs:bucket/run42")
 	f.locations = []string{"gs://bucket/run42", "s3://bucket/returned"}
 	job := f.startJob()
 	for _, arguments := range [][]string{
 		{"cleanup"}, {"cp", "s3://bucket/run42", "gs://bucket/other", "--max-cost", "20", "--detach"},
 	} {
-		result := f.buildSecondCLI().RunCommand(f.ctx, arguments...)
+		result := f.buildSecondCLI().RunCommand(f.Ctx, arguments...)
 		require.Equal(t, 1, result.ExitCode, "%v: %s", arguments, result.Stderr)
 		require.Contains(t, result.Stderr, "has no work store for that region")
 	}
 	removeThrottle()
-	f.requireDone(fetchDocument[harness.Job](f, 0, "job", "wait", job.ID))
+	f.requireDone(f.RunJobCommand(0, "job", "wait", job.ID))
 	require.Equal(t, 1, f.countCoordinators())
 }
 
@@ -133,7 +129,7 @@ func TestHungCoordinatorIsDeletedWithItsGatewaysEvenIfNoOtherIsRented(t *testing
 	f, _ := newThrottledFixture(t)
 	f.startJob()
 	f.applyToCoordinators((*fakecloud.Cloud).HangVM)
-	fetchDocument[any](f, harness.ExitPaused, f.buildCopyArguments("--max-cost", "0.5")...)
+	f.RunJSONCommand(harness.ExitPaused, f.buildCopyArguments("--max-cost", "0.5")...)
 	require.Empty(t, f.listExistingVMs())
 }
 
@@ -141,17 +137,17 @@ func TestLostJobStaysPausedUntilItsOwnCopy(t *testing.T) {
 	t.Parallel()
 	f, removeThrottle := newThrottledFixture(t)
 	job := f.startJob()
-	fetchDocument[any](f, 0, "cleanup", "--force")
+	f.RunJSONCommand(0, "cleanup", "--force")
 	removeThrottle()
-	lost := f.getJob(job.ID)
+	lost := f.GetJob(job.ID)
 	require.Equal(t, "paused", lost.State)
 
-	fetchDocument[any](f, 0, "cp", "s3://bucket/run42", "gs://bucket/other", "--max-cost", "20")
-	later := f.getJob(job.ID)
+	f.RunJSONCommand(0, "cp", "s3://bucket/run42", "gs://bucket/other", "--max-cost", "20")
+	later := f.GetJob(job.ID)
 	require.Equal(t, "paused", later.State)
 	require.InDelta(t, lost.SpentUSD, later.SpentUSD, 0.001)
 
-	resumed := fetchDocument[harness.Job](f, 0, f.buildCopyArguments()...)
+	resumed := f.RunJobCommand(0, f.buildCopyArguments()...)
 	require.Equal(t, job.ID, resumed.ID)
 	f.requireDone(resumed)
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/test/fakecloud"
-	"github.com/hopcopy/hopcopy/test/harness"
 )
 
 func TestCopiedConfigurationDoesNotIgnoreANewerWorkStore(t *testing.T) {
@@ -25,23 +24,23 @@ func TestCopiedConfigurationDoesNotIgnoreANewerWorkStore(t *testing.T) {
 	}}, units.MB, "gs")
 	f.runInit("", "--monthly-budget", "10")
 	copyConfiguration := func() {
-		require.NoError(t, exec.Command("cp", "-aT", f.joinPath(".config"), f.joinPath("second")).Run())
+		require.NoError(t, exec.Command("cp", "-aT", f.JoinPath(".config"), f.JoinPath("second")).Run())
 	}
 	copyConfiguration()
-	f.runRclone("copy", f.joinPath("data"), "gs:bucket/first")
-	first := fetchDocument[harness.Job](f, 0, "cp", "gs://bucket/first", "s3://bucket/first", "--max-cost", "20")
+	f.runRclone("copy", f.JoinPath("data"), "gs:bucket/first")
+	first := f.RunJobCommand(0, "cp", "gs://bucket/first", "s3://bucket/first", "--max-cost", "20")
 
-	f.cli = f.buildSecondCLI()
-	require.Contains(t, f.cli.RunCommand(f.ctx, f.buildCopyArguments()...).Stderr, "has no work store for that region")
-	require.Contains(t, f.cli.RunCommand(f.ctx, "history", "**").Stderr, "has no work store for that region")
+	f.CLI = f.buildSecondCLI()
+	require.Contains(t, f.RunCommand(f.buildCopyArguments()...).Stderr, "has no work store for that region")
+	require.Contains(t, f.RunCommand("history", "**").Stderr, "has no work store for that region")
 	isFailing.Store(true)
-	require.Contains(t, f.cli.RunCommand(f.ctx, "cleanup").Stderr, "cleanup needs --force")
+	require.Contains(t, f.RunCommand("cleanup").Stderr, "cleanup needs --force")
 	isFailing.Store(false)
 	require.Equal(t, 1, f.countCoordinators())
 
 	copyConfiguration()
-	require.InDelta(t, 10-first.SpentUSD, fetchDocument[harness.Job](f, 0, f.buildCopyArguments()...).MaxCostUSD, 1e-6)
-	fetchDocument[any](f, 0, "cleanup", "--work-bucket", "--discard-history")
+	require.InDelta(t, 10-first.SpentUSD, f.RunJobCommand(0, f.buildCopyArguments()...).MaxCostUSD, 1e-6)
+	f.RunJSONCommand(0, "cleanup", "--work-bucket", "--discard-history")
 	require.Equal(t, "bucket/\n", f.runRclone("lsf", "s3:"))
 }
 
@@ -57,29 +56,29 @@ func TestWriteOutageOfAnotherWorkStoreBlocksNoRental(t *testing.T) {
 		}
 	}}, units.MB, "gs")
 	f.runInit("")
-	f.runRclone("copy", f.joinPath("profile"), "gs:bucket/small")
-	fetchDocument[any](f, 0, "cp", "gs://bucket/small", "s3://bucket/small", "--max-cost", "20")
+	f.runRclone("copy", f.JoinPath("profile"), "gs:bucket/small")
+	f.RunJSONCommand(0, "cp", "gs://bucket/small", "s3://bucket/small", "--max-cost", "20")
 
 	failsGoogleWrites.Store(true)
-	fetchDocument[any](f, 0, "cp", "s3://bucket/small", "s3://bucket/copy", "--max-cost", "20")
+	f.RunJSONCommand(0, "cp", "s3://bucket/small", "s3://bucket/copy", "--max-cost", "20")
 	failsGoogleWrites.Store(false)
 	failsS3Writes.Store(true)
-	fetchDocument[any](f, 0, "cp", "gs://bucket/small", "gs://bucket/copy", "--max-cost", "20")
+	f.RunJSONCommand(0, "cp", "gs://bucket/small", "gs://bucket/copy", "--max-cost", "20")
 }
 
 func TestReadOutageOfAnotherWorkStoreBlocksOnlyRentalsWithAMonthlyBudget(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, fakecloud.Config{}, units.MB, "gs")
 	_, bucketName, _ := strings.Cut(f.runInit("").WorkStores[0], "=s3://")
-	f.runRclone("copy", f.joinPath("profile"), "gs:bucket/small")
+	f.runRclone("copy", f.JoinPath("profile"), "gs:bucket/small")
 	arguments := []string{"cp", "gs://bucket/small", "gs://bucket/copy", "--max-cost", "20"}
-	fetchDocument[any](f, 0, arguments...)
+	f.RunJSONCommand(0, arguments...)
 	f.runRclone("purge", "s3:"+bucketName)
-	job := fetchDocument[harness.Job](f, 0, arguments...)
-	require.Equal(t, "done", f.getJob(job.ID).State)
-	require.Contains(t, f.cli.RunCommand(f.ctx, "job", "list").Stderr, "read the work store")
+	job := f.RunJobCommand(0, arguments...)
+	require.Equal(t, "done", f.GetJob(job.ID).State)
+	require.Contains(t, f.RunCommand("job", "list").Stderr, "read the work store")
 
-	f.cli.Environment = append(f.cli.Environment, "HOPCOPY_MONTHLY_BUDGET=10")
-	require.Contains(t, f.cli.RunCommand(f.ctx, arguments...).Stderr, "read the work store")
+	f.CLI.Environment = append(f.CLI.Environment, "HOPCOPY_MONTHLY_BUDGET=10")
+	require.Contains(t, f.RunCommand(arguments...).Stderr, "read the work store")
 	require.Equal(t, 2, f.countCoordinators())
 }

@@ -47,14 +47,14 @@ func requireNoSecret(t *testing.T, name, text string, secrets ...string) {
 
 // readStatusPage returns all that the read token shows about a running job.
 func (f *fixture) readStatusPage(jobID string) string {
-	page := fetchDocument[struct {
+	page := harness.RequireDocument[struct {
 		URLs  []string
 		Token string
 	}](f, 0, "cluster", "page")
 	pageURL, err := url.Parse(page.URLs[0])
-	require.NoError(f.t, err)
-	authorityPEM, err := os.ReadFile(f.joinPath(".config/hopcopy/cluster/ca.pem"))
-	require.NoError(f.t, err)
+	require.NoError(f.T, err)
+	authorityPEM, err := os.ReadFile(f.JoinPath(".config/hopcopy/cluster/ca.pem"))
+	require.NoError(f.T, err)
 	tlsConfig := &tls.Config{RootCAs: x509.NewCertPool()}
 	tlsConfig.RootCAs.AppendCertsFromPEM(authorityPEM)
 	transport := &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}
@@ -67,14 +67,14 @@ func (f *fixture) readStatusPage(jobID string) string {
 		{http.MethodPost, hopcopyv1connect.JobServiceListJobsProcedure, "{}"},
 		{http.MethodPost, hopcopyv1connect.JobServiceGetJobProcedure, fmt.Sprintf(`{"id": %q}`, jobID)},
 	} {
-		request, err := http.NewRequestWithContext(f.ctx, call.method, "https://"+pageURL.Host+call.path,
+		request, err := http.NewRequestWithContext(f.Ctx, call.method, "https://"+pageURL.Host+call.path,
 			strings.NewReader(call.body))
-		require.NoError(f.t, err)
+		require.NoError(f.T, err)
 		request.Header = http.Header{"Authorization": {"Bearer " + page.Token}, "Content-Type": {"application/json"}}
 		response, err := transport.RoundTrip(request)
-		require.NoError(f.t, err)
-		require.Equal(f.t, http.StatusOK, response.StatusCode, call.path)
-		require.NoError(f.t, errors.Join(response.Write(&content), response.Body.Close()))
+		require.NoError(f.T, err)
+		require.Equal(f.T, http.StatusOK, response.StatusCode, call.path)
+		require.NoError(f.T, errors.Join(response.Write(&content), response.Body.Close()))
 	}
 	return content.String()
 }
@@ -83,7 +83,7 @@ func (f *fixture) readStatusPage(jobID string) string {
 func (f *fixture) readVMDisks() map[string]string {
 	contents := map[string]string{}
 	vms := f.listCoordinators()[1:] // The standby is no node.
-	for _, node := range fetchDocument[struct{ Nodes []harness.Node }](f, 0, "cluster", "status").Nodes {
+	for _, node := range harness.RequireDocument[struct{ Nodes []harness.Node }](f, 0, "cluster", "status").Nodes {
 		var vm fakecloud.VM
 		switch {
 		case node.Leader:
@@ -97,7 +97,7 @@ func (f *fixture) readVMDisks() map[string]string {
 	}
 	for _, vm := range vms {
 		disk := vm.OpenDisk()
-		require.NoError(f.t, fs.WalkDir(disk, ".", func(name string, entry fs.DirEntry, err error) error {
+		require.NoError(f.T, fs.WalkDir(disk, ".", func(name string, entry fs.DirEntry, err error) error {
 			if err == nil && entry.Type().IsRegular() && strings.TrimSuffix(entry.Name(), ".gz") != "hopcopy" {
 				content, _ := fs.ReadFile(disk, name) // etcd deletes its temporary files.
 				contents[vm.Name+":"+name] = string(bytes.TrimRight(content, "\x00"))
@@ -136,7 +136,7 @@ func TestJobWithPartnersCredentialsExposesNone(t *testing.T) {
 	second := f.cloud.StartStore(bucketserver.MinIO, "us-west-2")
 	third := f.cloud.StartStore("az", "westeurope")
 	for _, server := range []*bucketserver.Server{first, second, third} {
-		require.NoError(t, server.CreateBucket(f.ctx, "data"))
+		require.NoError(t, server.CreateBucket(f.Ctx, "data"))
 	}
 	keys := first.IssueKeys(t, backend.DescribeLeastGrant("s3://data/run42", first.Address, store.Settings{}, true))
 	sasURL, err := url.Parse(third.IssueSASURL(t, "data", "rwdl"))
@@ -147,9 +147,9 @@ func TestJobWithPartnersCredentialsExposesNone(t *testing.T) {
 			second.FormatRemoteSection("second", "role_arn = arn:aws:iam::000000000000:role/partner") +
 			"[third]\nregion = westeurope\nsas_url = " + sasURL.String())
 
-	jobID := fetchDocument[harness.Job](f, 0,
+	jobID := f.RunJobCommand(0,
 		f.buildCopyArguments("first:data/run42", "second:data/run42", "az://data@testaccount/run42", "--detach")...).ID
-	f.waitUntil("the job writes a completion marker", isFinishing.Load)
+	f.WaitUntil("the job writes a completion marker", isFinishing.Load)
 	contents := f.readVMDisks()
 	require.True(t, slices.ContainsFunc(slices.Collect(maps.Keys(contents)), func(name string) bool {
 		return path.Ext(name) == ".wal" && strings.Contains(contents[name], jobID)
@@ -158,16 +158,16 @@ func TestJobWithPartnersCredentialsExposesNone(t *testing.T) {
 	require.Contains(t, contents["the status page"], "data/run42")
 	endScan()
 
-	result := f.cli.RunCommand(f.ctx, "job", "wait", jobID, "--json")
+	result := f.RunCommand("job", "wait", jobID, "--json")
 	job, err := harness.DecodeResult[harness.Job](result, 0)
 	require.NoError(t, err)
 	f.requireDone(job)
 	for _, server := range []*bucketserver.Server{first, second, third} {
 		require.NoError(t,
-			bucketserver.CompareCopy(f.ctx, server.ListEnvironment(), f.joinPath("data"), server.Scheme+"://data/run42"))
+			bucketserver.CompareCopy(f.Ctx, server.ListEnvironment(), f.JoinPath("data"), server.Scheme+"://data/run42"))
 	}
 	contents["the output"] = result.Stdout + result.Stderr
-	contents["the report"] = f.cli.RunCommand(f.ctx, "job", "report", jobID, "--format", "jsonl").Stdout
+	contents["the report"] = f.RunCommand("job", "report", jobID, "--format", "jsonl").Stdout
 	require.EqualValues(t, 3*job.ObjectsTotal, strings.Count(contents["the report"], `"copied"`))
 	maps.Copy(contents, f.readRecords(initialized))
 	for name, content := range contents {

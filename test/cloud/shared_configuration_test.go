@@ -18,29 +18,29 @@ import (
 func TestForcedCleanupDeletesACoordinatorAtAProviderThatTheMachineLacks(t *testing.T) {
 	t.Parallel()
 	f, _ := newThrottledFixture(t)
-	require.NoError(t, exec.Command("cp", "-aT", f.joinPath(".config"), f.joinPath("second")).Run())
+	require.NoError(t, exec.Command("cp", "-aT", f.JoinPath(".config"), f.JoinPath("second")).Run())
 	second := f.buildSecondCLI()
-	result := second.RunCommand(f.ctx, "init", "--provider", "gcp")
+	result := second.RunCommand(f.Ctx, "init", "--provider", "gcp")
 	require.Zero(t, result.ExitCode, result.Stderr)
 	f.startJob()
 
-	f.cli = second
-	fetchDocument[any](f, 0, "cleanup", "--force")
+	f.CLI = second
+	f.RunJSONCommand(0, "cleanup", "--force")
 	require.Empty(t, f.listExistingVMs())
 }
 
 func TestMachineWithoutTheCoordinatorsProviderDoesNotTakeItForLost(t *testing.T) {
 	t.Parallel()
 	f, _ := newThrottledFixture(t)
-	require.NoError(t, exec.Command("cp", "-aT", f.joinPath(".config"), f.joinPath("second")).Run())
+	require.NoError(t, exec.Command("cp", "-aT", f.JoinPath(".config"), f.JoinPath("second")).Run())
 	second := f.buildSecondCLI()
-	result := second.RunCommand(f.ctx, "init", "--provider", "gcp")
+	result := second.RunCommand(f.Ctx, "init", "--provider", "gcp")
 	require.Zero(t, result.ExitCode, result.Stderr)
 	job := f.startJob()
 	gateway := f.findVM(gcpRegion, "gw-")
 
-	f.cli = second
-	require.Equal(t, "running", f.getJob(job.ID).State)
+	f.CLI = second
+	require.Equal(t, "running", f.GetJob(job.ID).State)
 	f.findVM(gcpRegion, gateway.Name)
 }
 
@@ -61,8 +61,8 @@ func TestCleanupExcludesOtherCommandsWhileItUsesTheWorkBucket(t *testing.T) {
 		}
 	}}, units.MB)
 	f.runInit("")
-	lockPath.Store(new(f.joinPath(".config/hopcopy/cluster/rental.lock")))
-	fetchDocument[any](f, 0, "cleanup", "--work-bucket", "--discard-history")
+	lockPath.Store(new(f.JoinPath(".config/hopcopy/cluster/rental.lock")))
+	f.RunJSONCommand(0, "cleanup", "--work-bucket", "--discard-history")
 	require.Positive(t, lockedCount.Load())
 	require.Zero(t, unlockedCount.Load())
 }

@@ -16,7 +16,6 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/test/fakecloud"
-	"github.com/hopcopy/hopcopy/test/harness"
 )
 
 func TestJobIsDoneOnlyOnceItsLastLimitRecordIsWrittenAndStaysDone(t *testing.T) {
@@ -32,23 +31,23 @@ func TestJobIsDoneOnlyOnceItsLastLimitRecordIsWrittenAndStaysDone(t *testing.T) 
 		}
 	}}, units.MB, "gs")
 	f.runInit("")
-	job := fetchDocument[harness.Job](f, 0, f.buildCopyArguments("--detach")...)
-	f.waitUntil("the job waits for its last limit record", func() bool {
-		job = f.getJob(job.ID)
+	job := f.RunJobCommand(0, f.buildCopyArguments("--detach")...)
+	f.WaitUntil("the job waits for its last limit record", func() bool {
+		job = f.GetJob(job.ID)
 		require.Contains(t, []string{"listing", "running"}, job.State, job.Reason)
 		return strings.Contains(job.Reason, "once the work store has recorded that it has stopped")
 	})
 	hasRecovered.Store(true)
 	isFailing.Store(false)
-	job = fetchDocument[harness.Job](f, 0, "job", "wait", job.ID)
+	job = f.RunJobCommand(0, "job", "wait", job.ID)
 	f.requireDone(job)
 	requireUnchanged := func() {
-		later := f.getJob(job.ID)
+		later := f.GetJob(job.ID)
 		require.Equal(t, "done", later.State, later.Reason)
 		require.InDelta(t, job.SpentUSD, later.SpentUSD, 0.01)
 	}
 	requireUnchanged()
-	require.NotEqual(t, job.ID, fetchDocument[harness.Job](f, 0, f.buildCopyArguments()...).ID)
+	require.NotEqual(t, job.ID, f.RunJobCommand(0, f.buildCopyArguments()...).ID)
 	requireUnchanged()
 }
 
@@ -70,11 +69,11 @@ func TestCommandKeepsACoordinatorThatWaitsOutAWriteOutage(t *testing.T) {
 		}
 	}}, units.MB, "gs")
 	f.runInit("")
-	job := fetchDocument[harness.Job](f, 0, f.buildCopyArguments("--detach")...)
-	f.waitUntil("the coordinator tries to save its state", hasLastTermEnded.Load)
+	job := f.RunJobCommand(0, f.buildCopyArguments("--detach")...)
+	f.WaitUntil("the coordinator tries to save its state", hasLastTermEnded.Load)
 	// A command classifies a silent coordinator as hung after 20 s.
 	defer time.AfterFunc(35*time.Second, func() { isFailing.Store(false) }).Stop()
-	saved := f.getJob(job.ID)
+	saved := f.GetJob(job.ID)
 	f.requireDone(saved)
 	require.NotEmpty(t, saved.FindEvents("done"))
 }
@@ -88,22 +87,22 @@ func TestCleanupLetsAnIdleCoordinatorSaveItsState(t *testing.T) {
 		writer.WriteHeader(http.StatusServiceUnavailable)
 	}))
 	f.runInit("", "--webhook", "http://"+address)
-	job := fetchDocument[harness.Job](f, 0, f.buildCopyArguments("--detach")...)
-	f.waitUntil("the done event is sent", hasRequest.Load)
-	fetchDocument[any](f, 0, "cleanup")
+	job := f.RunJobCommand(0, f.buildCopyArguments("--detach")...)
+	f.WaitUntil("the done event is sent", hasRequest.Load)
+	f.RunJSONCommand(0, "cleanup")
 	require.Empty(t, f.listExistingVMs())
-	require.NotEmpty(t, f.getJob(job.ID).FindEvents("done"))
+	require.NotEmpty(t, f.GetJob(job.ID).FindEvents("done"))
 }
 
 func TestForcedCleanupDeletesTheVMsWhileAnotherCommandHoldsTheLock(t *testing.T) {
 	t.Parallel()
 	f, _ := newThrottledFixture(t)
 	f.startJob()
-	lock := flock.New(f.joinPath(".config/hopcopy/cluster/rental.lock"))
+	lock := flock.New(f.JoinPath(".config/hopcopy/cluster/rental.lock"))
 	require.NoError(t, lock.Lock())
 	defer lock.Close()
-	cleanup := f.cli.StartCommand(f.ctx, "cleanup", "--force")
-	f.waitUntil("no VM is left", func() bool { return len(f.listExistingVMs()) == 0 })
+	cleanup := f.StartCommand("cleanup", "--force")
+	f.WaitUntil("no VM is left", func() bool { return len(f.listExistingVMs()) == 0 })
 	require.NoError(t, lock.Unlock())
 	result := cleanup.WaitForResult()
 	require.Zero(t, result.ExitCode, result.Stderr)
@@ -114,17 +113,17 @@ func TestForcedCleanupWaitsForTheLockBeforeItDeletesABootingCoordinator(t *testi
 	t.Parallel()
 	f, _ := newThrottledFixture(t)
 	f.startJob()
-	lock := flock.New(f.joinPath(".config/hopcopy/cluster/rental.lock"))
+	lock := flock.New(f.JoinPath(".config/hopcopy/cluster/rental.lock"))
 	require.NoError(t, lock.Lock())
 	defer lock.Close()
 	// A command that waits for a boot holds the lock of a record without an address.
-	recordPath := f.joinPath(".config/hopcopy/cluster/rental.json")
+	recordPath := f.JoinPath(".config/hopcopy/cluster/rental.json")
 	record, err := os.ReadFile(recordPath)
 	require.NoError(t, err)
 	record = regexp.MustCompile(`"address":"[^"]+"`).ReplaceAll(record, []byte(`"address":""`))
 	require.NoError(t, os.WriteFile(recordPath, record, 0o600))
 
-	cleanup := f.cli.BuildCommand(f.ctx, "cleanup", "--force")
+	cleanup := f.CLI.BuildCommand(f.Ctx, "cleanup", "--force")
 	stderr, err := cleanup.StderrPipe()
 	require.NoError(t, err)
 	require.NoError(t, cleanup.Start())
@@ -146,9 +145,9 @@ func TestCleanupRejectsTheFlagsOfAnotherCluster(t *testing.T) {
 	f.runInit("")
 	buckets := f.runRclone("lsf", "s3:")
 	for flag, value := range map[string]string{
-		"--state-dir": f.joinPath("state"), "--server": "127.0.0.1:1", "--credentials": f.joinPath("authority.pem"),
+		"--state-dir": f.JoinPath("state"), "--server": "127.0.0.1:1", "--credentials": f.JoinPath("authority.pem"),
 	} {
-		require.Equal(t, 2, f.cli.RunCommand(f.ctx, "cleanup", "--work-bucket", flag, value).ExitCode, flag)
+		require.Equal(t, 2, f.RunCommand("cleanup", "--work-bucket", flag, value).ExitCode, flag)
 	}
 	require.Equal(t, buckets, f.runRclone("lsf", "s3:"))
 }
@@ -161,19 +160,19 @@ func TestLaterCommandRepeatsAFailedDeletionAndTheLossIsReportedOnce(t *testing.T
 		body, _ := io.ReadAll(request.Body)
 		bodies <- string(body)
 	}))
-	f.cli.Environment = append(f.cli.Environment, "HOPCOPY_WEBHOOK=http://"+address)
+	f.CLI.Environment = append(f.CLI.Environment, "HOPCOPY_WEBHOOK=http://"+address)
 	job := f.startJob()
 	f.applyToCoordinators((*fakecloud.Cloud).DestroyVM)
 	f.findVM(gcpRegion, "gw-")
-	loginPath := f.joinPath(".config/gcloud/application_default_credentials.json")
+	loginPath := f.JoinPath(".config/gcloud/application_default_credentials.json")
 	login, err := os.ReadFile(loginPath)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(loginPath, []byte("{"), 0o600))
-	require.Contains(t, f.cli.RunCommand(f.ctx, "job", "status", job.ID).Stderr, "VMs may remain")
+	require.Contains(t, f.RunCommand("job", "status", job.ID).Stderr, "VMs may remain")
 	f.findVM(gcpRegion, "gw-")
 
 	require.NoError(t, os.WriteFile(loginPath, login, 0o600))
-	require.Equal(t, "paused", f.getJob(job.ID).State)
+	require.Equal(t, "paused", f.GetJob(job.ID).State)
 	require.Empty(t, f.listExistingVMs())
 	require.Len(t, bodies, 1)
 	require.Regexp(t, `"event":"paused".*`+job.ID+`.*the coordinator was lost`, <-bodies)
@@ -191,11 +190,11 @@ func TestLaterCommandRepeatsAFailedDeletionAfterTheLostJobHasEnded(t *testing.T)
 	job := f.startJob()
 	isFailing.Store(true)
 	f.applyToCoordinators((*fakecloud.Cloud).DestroyVM)
-	f.cli.Environment = append(f.cli.Environment, "HOPCOPY_MONTHLY_BUDGET=0.1") // The cancel then rents no coordinator.
-	require.Equal(t, "canceled", fetchDocument[harness.Job](f, 0, "job", "cancel", job.ID).State)
+	f.CLI.Environment = append(f.CLI.Environment, "HOPCOPY_MONTHLY_BUDGET=0.1") // The cancel then rents no coordinator.
+	require.Equal(t, "canceled", f.RunJobCommand(0, "job", "cancel", job.ID).State)
 	f.findVM(gcpRegion, "gw-")
 
 	isFailing.Store(false)
-	require.Equal(t, "canceled", f.getJob(job.ID).State)
+	require.Equal(t, "canceled", f.GetJob(job.ID).State)
 	require.Empty(t, f.listExistingVMs())
 }

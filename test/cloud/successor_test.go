@@ -117,7 +117,7 @@ func (f *fixture) listCoordinators() []fakecloud.VM {
 
 // waitForStandby returns once the coordinator vm has logged that it has a standby.
 func (f *fixture) waitForStandby(vm fakecloud.VM) {
-	f.waitUntil(vm.Name+" has a standby", func() bool {
+	f.WaitUntil(vm.Name+" has a standby", func() bool {
 		log, _ := os.ReadFile(vm.LogPath) // It is missing until the VM boots.
 		return strings.Contains(string(log), "the standby is ready")
 	})
@@ -125,7 +125,7 @@ func (f *fixture) waitForStandby(vm fakecloud.VM) {
 
 // waitForNoVM runs no command, which could delete VMs.
 func (f *fixture) waitForNoVM() {
-	f.waitUntil("all VMs are deleted", func() bool { return len(f.listExistingVMs()) == 0 })
+	f.WaitUntil("all VMs are deleted", func() bool { return len(f.listExistingVMs()) == 0 })
 }
 
 // startWebhook returns a function that lists the names of the distinct events so far.
@@ -140,7 +140,7 @@ func (f *fixture) startWebhook() (listEvents func() []string) {
 			ids, events = append(ids, body.ID), append(events, body.Event)
 		}
 	}))
-	f.cli.Environment = append(f.cli.Environment, "HOPCOPY_WEBHOOK=http://"+address)
+	f.CLI.Environment = append(f.CLI.Environment, "HOPCOPY_WEBHOOK=http://"+address)
 	return func() []string {
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -168,14 +168,14 @@ func runWithFault(t *testing.T, fault coordinatorFault, phase string, isAttached
 		for index := range network.Regions {
 			network.Regions[index].VMBootTime += *bootDelay
 		}
-		require.NoError(t, network.Save(f.joinPath("profile")))
+		require.NoError(t, network.Save(f.JoinPath("profile")))
 	}
 	f.runInit("")
 	listEvents := f.startWebhook()
 	arguments := f.buildCopyArguments("--json", "--strategy", "direct", fmt.Sprint("--detach=", !isAttached))
-	process := f.cli.StartCommand(f.ctx, arguments...)
+	process := f.StartCommand(arguments...)
 	waitForResult := sync.OnceValue(process.WaitForResult)
-	f.waitUntil("a coordinator is rented", func() bool { return len(f.cloud.ListVMs()) > 0 })
+	f.WaitUntil("a coordinator is rented", func() bool { return len(f.cloud.ListVMs()) > 0 })
 	first := f.cloud.ListVMs()[0]
 	if hasStandby {
 		f.waitForStandby(first)
@@ -184,7 +184,7 @@ func runWithFault(t *testing.T, fault coordinatorFault, phase string, isAttached
 		require.Zero(t, waitForResult().ExitCode, waitForResult().Stderr)
 	}
 	listingGate.open()
-	f.waitUntil("the job is in its phase", phaseGate.isReached.Load)
+	f.WaitUntil("the job is in its phase", phaseGate.isReached.Load)
 	if faultTime = time.Now(); fault != nil {
 		fault(f.cloud, first.Name)
 	}
@@ -195,7 +195,7 @@ func runWithFault(t *testing.T, fault coordinatorFault, phase string, isAttached
 	require.NoError(t, err)
 	if !isAttached {
 		f.waitForNoVM()
-		job = f.getJob(job.ID)
+		job = f.GetJob(job.ID)
 	}
 	f.requireDone(job)
 	events := listEvents()
@@ -238,9 +238,9 @@ func TestJobFinishesAfterAFaultOfItsCoordinator(t *testing.T) {
 
 // waitForGatewayReports returns once each gateway has reported its address, and at least one of them is a relay.
 func (f *fixture) waitForGatewayReports() {
-	f.waitUntil("all gateways have reported, including a relay", func() bool {
+	f.WaitUntil("all gateways have reported, including a relay", func() bool {
 		hasRelay := false
-		for _, node := range fetchDocument[struct{ Nodes []harness.Node }](f, 0, "cluster", "status").Nodes {
+		for _, node := range harness.RequireDocument[struct{ Nodes []harness.Node }](f, 0, "cluster", "status").Nodes {
 			if node.Role == "gateway" && node.Address == "" {
 				return false
 			}
@@ -275,25 +275,25 @@ func TestCoordinatorThatWakesAfterATakeoverOnlyDeletesItself(t *testing.T) {
 	f := newFixture(t, config, 3*units.MB, "gs")
 	f.runInit("")
 	job := f.startJob()
-	f.waitUntil("the job reads the source", readGate.isReached.Load)
+	f.WaitUntil("the job reads the source", readGate.isReached.Load)
 	f.waitForGatewayReports() // The freeze would fail the join of a booting gateway, which deletes its VM.
 	first := f.cloud.ListVMs()[0]
 	frozen.Store(&first)
 	thaw := f.cloud.FreezeVM(first.Name)
-	f.waitUntil(
+	f.WaitUntil(
 		"the standby has taken over",
-		func() bool { return len(f.getJob(job.ID).FindEvents("coordinator_lost")) > 0 },
+		func() bool { return len(f.GetJob(job.ID).FindEvents("coordinator_lost")) > 0 },
 	)
 	expectedVMs := f.listExistingVMs()[1:]
 	isAwake.Store(true)
 	thaw()
-	f.waitUntil("the first coordinator has deleted itself", func() bool { return f.cloud.ListVMs()[0].IsDeleted })
+	f.WaitUntil("the first coordinator has deleted itself", func() bool { return f.cloud.ListVMs()[0].IsDeleted })
 	frozen.Store(&f.cloud.ListVMs()[0])
 	for _, vm := range expectedVMs {
 		f.findVM(vm.Region, vm.Name)
 	}
 	readGate.open()
-	f.requireDone(fetchDocument[harness.Job](f, 0, "job", "wait", job.ID))
+	f.requireDone(f.RunJobCommand(0, "job", "wait", job.ID))
 }
 
 func TestAcknowledgedStopHoldsThroughATakeover(t *testing.T) {
@@ -312,11 +312,11 @@ func TestAcknowledgedStopHoldsThroughATakeover(t *testing.T) {
 				InterceptRequest: installGates(fakecloud.Config{}, releaseGate).InterceptRequest,
 			})
 			jobID := f.startJob().ID
-			attached := f.cli.StartCommand(f.ctx, f.buildCopyArguments("--json", "--compress", "off")...)
-			f.waitUntil("cp is attached", func() bool { return strings.Contains(attached.ReadStderr(), jobID) })
-			stopping := f.cli.StartCommand(f.ctx, "job", test.command, jobID, "--json")
-			f.waitUntil("the stop is acknowledged", func() bool { return strings.Contains(stopping.ReadStderr(), jobID) })
-			f.waitUntil("the job releases its gateways", releaseGate.isReached.Load)
+			attached := f.StartCommand(f.buildCopyArguments("--json", "--compress", "off")...)
+			f.WaitUntil("cp is attached", func() bool { return strings.Contains(attached.ReadStderr(), jobID) })
+			stopping := f.StartCommand("job", test.command, jobID, "--json")
+			f.WaitUntil("the stop is acknowledged", func() bool { return strings.Contains(stopping.ReadStderr(), jobID) })
+			f.WaitUntil("the job releases its gateways", releaseGate.isReached.Load)
 			coordinators := f.listCoordinators()
 			if test.losesStandby {
 				f.cloud.DestroyVM(coordinators[1].Name)
@@ -328,7 +328,7 @@ func TestAcknowledgedStopHoldsThroughATakeover(t *testing.T) {
 			require.Equal(t, test.expectedState, stopped.State)
 			require.NotZero(t, attached.WaitForResult().ExitCode)
 			f.waitForNoVM()
-			require.Equal(t, test.expectedState, f.getJob(jobID).State)
+			require.Equal(t, test.expectedState, f.GetJob(jobID).State)
 			require.Len(t, f.listCoordinators(), len(coordinators))
 		})
 	}
@@ -337,10 +337,10 @@ func TestAcknowledgedStopHoldsThroughATakeover(t *testing.T) {
 func TestAttachedCopyDoesNotUndoAForcedCleanup(t *testing.T) {
 	t.Parallel()
 	f, _ := newThrottledFixture(t)
-	attached := f.cli.StartCommand(f.ctx, f.buildCopyArguments("--compress", "off")...)
-	f.waitUntil("the job is running", func() bool { return strings.Contains(attached.ReadStderr(), "running") })
+	attached := f.StartCommand(f.buildCopyArguments("--compress", "off")...)
+	f.WaitUntil("the job is running", func() bool { return strings.Contains(attached.ReadStderr(), "running") })
 	f.waitForStandby(f.cloud.ListVMs()[0])
-	fetchDocument[any](f, 0, "cleanup", "--force")
+	f.RunJSONCommand(0, "cleanup", "--force")
 	require.Equal(t, harness.ExitPaused, attached.WaitForResult().ExitCode)
 	require.Empty(t, f.listExistingVMs())
 }
@@ -368,27 +368,25 @@ func TestJobOutlastsItsCoordinators(t *testing.T) {
 	}}, 3*units.MB, "gs")
 	f.runInit(fmt.Sprint("coordinator_lifetime = ", lifetime))
 	listEvents := f.startWebhook()
-	job := fetchDocument[harness.Job](
-		f,
-		0,
+	job := f.RunJobCommand(0,
 		f.buildCopyArguments("--detach", "--strategy", "direct", "--compress", "off")...)
-	f.waitUntil("the job reads the source", func() bool { return readCount.Load() > 0 })
+	f.WaitUntil("the job reads the source", func() bool { return readCount.Load() > 0 })
 	expectedListingCount := listingCount.Load()
-	f.waitUntil("the first coordinator is deleted", func() bool {
+	f.WaitUntil("the first coordinator is deleted", func() bool {
 		first := f.cloud.ListVMs()[0]
 		return first.IsDeleted && (!*coversAllFaults || time.Since(first.StartTime) > 3*lifetime)
 	})
 	readGate.open()
 	f.waitForNoVM()
 
-	job = f.getJob(job.ID)
+	job = f.GetJob(job.ID)
 	f.requireDone(job)
 	require.NotEmpty(t, job.FindEvents("coordinator_handover"))
 	require.Equal(t, []string{"done"}, listEvents())
 	require.Equal(t, expectedListingCount, listingCount.Load())
 	require.Empty(t, job.FindEvents("gateway_lost"))
 	require.Regexp(t, `never reported +\$0\.00\b|never reported +\$0\.0000`,
-		f.cli.RunCommand(f.ctx, "job", "report", job.ID, "--format", "bill").Stdout)
+		f.RunCommand("job", "report", job.ID, "--format", "bill").Stdout)
 	for _, vm := range f.listCoordinators() {
 		require.True(t, vm.BillingEnd.Before(vm.TerminationTime), vm.Name)
 	}
@@ -411,12 +409,12 @@ func TestAttachedCopyRenewsCredentialsThatExpire(t *testing.T) {
 		return 0
 	}
 	f := newFixture(t, config, units.MB, "gs")
-	f.runRclone("copy", f.joinPath("data"), "gs:bucket/run42")
+	f.runRclone("copy", f.JoinPath("data"), "gs:bucket/run42")
 	f.locations = []string{"gs://bucket/run42", "gs://bucket/copy"}
 	f.runInit("", "--region", gcpRegion)
 	f.useRoleProfile()
-	process := f.cli.StartCommand(f.ctx, f.buildCopyArguments("--json", "--strategy", "direct")...)
-	f.waitUntil("the coordinator works after its first session has expired", hasRenewedRequest.Load)
+	process := f.StartCommand(f.buildCopyArguments("--json", "--strategy", "direct")...)
+	f.WaitUntil("the coordinator works after its first session has expired", hasRenewedRequest.Load)
 	finishGate.open()
 	job, err := harness.DecodeResult[harness.Job](process.WaitForResult(), 0)
 	require.NoError(t, err)
@@ -437,17 +435,17 @@ func TestAkamaiVMsExistOnlyWithAStandby(t *testing.T) {
 	}
 	f := newFixture(t, config, 30*units.MB, "gs")
 	f.runInit("")
-	job := fetchDocument[harness.Job](f, 0, f.buildCopyArguments("--detach", "--relay-provider", "akamai")...)
+	job := f.RunJobCommand(0, f.buildCopyArguments("--detach", "--relay-provider", "akamai")...)
 	hasLinode := func() bool {
 		return slices.ContainsFunc(f.listExistingVMs(), func(vm fakecloud.VM) bool { return vm.Region == akamaiRegion })
 	}
-	f.waitUntil("the job has a relay at Akamai", hasLinode)
+	f.WaitUntil("the job has a relay at Akamai", hasLinode)
 	refusesStandby.Store(true)
 	f.cloud.DestroyVM(f.listCoordinators()[1].Name)
-	f.waitUntil("that relay is deleted", func() bool { return !hasLinode() })
+	f.WaitUntil("that relay is deleted", func() bool { return !hasLinode() })
 	vmCount := len(f.cloud.ListVMs())
 	readGate.open()
-	f.requireDone(fetchDocument[harness.Job](f, 0, "job", "wait", job.ID))
+	f.requireDone(f.RunJobCommand(0, "job", "wait", job.ID))
 	for _, vm := range f.cloud.ListVMs()[vmCount:] {
 		require.NotEqual(t, akamaiRegion, vm.Region)
 	}
@@ -466,16 +464,16 @@ func TestJobThatWaitsOutAnOutageOutlastsItsCoordinator(t *testing.T) {
 		}
 	}}, 3*units.MB, "gs")
 	f.runInit("coordinator_lifetime = 3m\nlease = 30s") // The gateways are released after about a lease.
-	job := fetchDocument[harness.Job](f, 0, f.buildCopyArguments("--detach", "--strategy", "direct")...)
-	f.waitUntil("a handover has followed the release of the gateways", func() bool {
-		job = f.getJob(job.ID)
+	job := f.RunJobCommand(0, f.buildCopyArguments("--detach", "--strategy", "direct")...)
+	f.WaitUntil("a handover has followed the release of the gateways", func() bool {
+		job = f.GetJob(job.ID)
 		require.False(t, job.HasStopped(), job.Reason)
 		index := slices.IndexFunc(job.Events, func(event harness.Event) bool { return event.Kind == "released" })
 		return index >= 0 && len(harness.Job{Events: job.Events[index:]}.FindEvents("coordinator_handover")) > 0
 	})
 	isDown.Store(false)
 	f.waitForNoVM()
-	f.requireDone(f.getJob(job.ID))
+	f.requireDone(f.GetJob(job.ID))
 }
 
 func TestSuccessorInheritsTheCredentialsOfAPartner(t *testing.T) {
@@ -483,9 +481,9 @@ func TestSuccessorInheritsTheCredentialsOfAPartner(t *testing.T) {
 	listingGate := newRequestGate(t, isSourceListing)
 	f := newFixture(t, installGates(fakecloud.Config{}, listingGate), units.MB)
 	partner := f.cloud.StartStore(bucketserver.MinIO, "eu-west-1")
-	require.NoError(t, partner.CreateBucket(f.ctx, "data"))
+	require.NoError(t, partner.CreateBucket(f.Ctx, "data"))
 	f.runInit(partner.FormatRemoteSection("partner", "role_arn = arn:aws:iam::000000000000:role/partner"))
-	job := fetchDocument[harness.Job](f, 0, f.buildCopyArguments("partner:data/run42", "--detach")...)
+	job := f.RunJobCommand(0, f.buildCopyArguments("partner:data/run42", "--detach")...)
 	// The partner's next gateway has to ask the successor for its credentials.
 	for _, vm := range f.listExistingVMs() {
 		if vm.Region == relayRegion || vm.Name == f.cloud.ListVMs()[0].Name {
@@ -494,6 +492,6 @@ func TestSuccessorInheritsTheCredentialsOfAPartner(t *testing.T) {
 	}
 	listingGate.open()
 	f.waitForNoVM()
-	f.requireDone(f.getJob(job.ID))
-	require.NoError(t, bucketserver.CompareCopy(f.ctx, partner.ListEnvironment(), f.joinPath("data"), "s3://data/run42"))
+	f.requireDone(f.GetJob(job.ID))
+	require.NoError(t, bucketserver.CompareCopy(f.Ctx, partner.ListEnvironment(), f.JoinPath("data"), "s3://data/run42"))
 }

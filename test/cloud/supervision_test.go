@@ -39,12 +39,12 @@ func TestMonthlyBudgetCoversAllSourceRegionsAndTheWebhookGetsEachOutcome(t *test
 	}))
 	const webhookSecret = "webhook-secret"
 	initialized := f.runInit("", "--monthly-budget", "10", "--webhook", "http://"+webhookAddress+"/"+webhookSecret)
-	first := fetchDocument[harness.Job](f, 0, f.buildCopyArguments()...)
+	first := f.RunJobCommand(0, f.buildCopyArguments()...)
 	f.requireDone(first)
 	require.InDelta(t, 10, first.MaxCostUSD, 1e-6)
 
 	f.locations = []string{"gs://bucket/run42", "s3://bucket/returned"}
-	second := fetchDocument[harness.Job](f, 0, f.buildCopyArguments()...)
+	second := f.RunJobCommand(0, f.buildCopyArguments()...)
 	f.requireDone(second)
 	require.InDelta(t, 10-first.SpentUSD, second.MaxCostUSD, 1e-6)
 	requireEvents := func(expected ...string) {
@@ -56,8 +56,8 @@ func TestMonthlyBudgetCoversAllSourceRegionsAndTheWebhookGetsEachOutcome(t *test
 	requireNoSecret(t, "the records", fmt.Sprint(f.readRecords(initialized)), webhookSecret)
 
 	vmCount := len(f.cloud.ListVMs())
-	f.cli.Environment = append(f.cli.Environment, "HOPCOPY_MONTHLY_BUDGET=0.3")
-	result := f.cli.RunCommand(f.ctx, f.buildCopyArguments()...)
+	f.CLI.Environment = append(f.CLI.Environment, "HOPCOPY_MONTHLY_BUDGET=0.3")
+	result := f.RunCommand(f.buildCopyArguments()...)
 	require.Equal(t, harness.ExitRefused, result.ExitCode)
 	require.Contains(t, result.Stderr, "the monthly budget of $0.3000 does not cover")
 	requireEvents("done", "done", "refused")
@@ -78,10 +78,10 @@ func TestLaterCommandRepeatsARefusalThatTheWebhookHasMissed(t *testing.T) {
 		bodies <- string(body)
 	}))
 	f.runInit("", "--webhook", "http://"+address)
-	fetchDocument[any](f, harness.ExitRefused, f.buildCopyArguments("--max-cost", "0.01")...)
+	f.RunJSONCommand(harness.ExitRefused, f.buildCopyArguments("--max-cost", "0.01")...)
 	isAvailable.Store(true)
 	for range 2 {
-		fetchDocument[any](f, 0, "job", "list")
+		f.RunJSONCommand(0, "job", "list")
 		require.Len(t, bodies, 1)
 	}
 	require.Contains(t, <-bodies, `"event":"refused"`)
@@ -91,29 +91,29 @@ func TestLostJobCountsAgainstTheMonthlyBudgetAndCanBeCanceledWithoutMoney(t *tes
 	t.Parallel()
 	f := newFixture(t, fakecloud.Config{}, 30*units.MB, "gs")
 	f.runInit("")
-	jobID := fetchDocument[harness.Job](f, 0, f.buildCopyArguments("--detach", "--strategy", "direct")...).ID
-	process := f.cli.StartCommand(f.ctx, "job", "wait", jobID, "--json")
-	f.waitForDelivery(jobID, 0)
-	unlimitedCLI := f.cli
-	f.cli.Environment = append(f.cli.Environment, "HOPCOPY_MONTHLY_BUDGET=1")
-	require.Contains(t, f.cli.RunCommand(f.ctx, f.buildCopyArguments()...).Stderr, "rented before the monthly budget")
+	jobID := f.RunJobCommand(0, f.buildCopyArguments("--detach", "--strategy", "direct")...).ID
+	process := f.StartCommand("job", "wait", jobID, "--json")
+	f.WaitForDelivery(jobID, 0)
+	unlimitedCLI := f.CLI
+	f.CLI.Environment = append(f.CLI.Environment, "HOPCOPY_MONTHLY_BUDGET=1")
+	require.Contains(t, f.RunCommand(f.buildCopyArguments()...).Stderr, "rented before the monthly budget")
 
 	f.applyToCoordinators((*fakecloud.Cloud).DestroyVM)
 	lost, err := harness.DecodeResult[harness.Job](process.WaitForResult(), harness.ExitPaused)
 	require.NoError(t, err)
 	require.Empty(t, f.listExistingVMs())
-	require.Contains(t, f.cli.RunCommand(f.ctx, "cluster", "page").Stderr, "only while a job is active")
-	require.Empty(t, fetchDocument[harness.Status](f, 0, "cluster", "status").Nodes)
+	require.Contains(t, f.RunCommand("cluster", "page").Stderr, "only while a job is active")
+	require.Empty(t, f.GetStatus().Nodes)
 
 	vmCount := len(f.cloud.ListVMs())
-	fetchDocument[any](f, harness.ExitPaused, "job", "resume", lost.ID)
-	require.Equal(t, "canceled", fetchDocument[harness.Job](f, 0, "job", "cancel", lost.ID).State)
+	f.RunJSONCommand(harness.ExitPaused, "job", "resume", lost.ID)
+	require.Equal(t, "canceled", f.RunJobCommand(0, "job", "cancel", lost.ID).State)
 	require.Len(t, f.cloud.ListVMs(), vmCount)
 
-	f.cli = unlimitedCLI
-	next := fetchDocument[harness.Job](f, 0, f.buildCopyArguments()...)
-	require.NoError(t, bucketserver.CompareCopy(f.ctx, f.rcloneEnvironment, f.locations[0], f.locations[1]))
-	canceled := fetchDocument[harness.Job](f, 0, "job", "status", lost.ID)
+	f.CLI = unlimitedCLI
+	next := f.RunJobCommand(0, f.buildCopyArguments()...)
+	require.NoError(t, bucketserver.CompareCopy(f.Ctx, f.rcloneEnvironment, f.locations[0], f.locations[1]))
+	canceled := f.GetJob(lost.ID)
 	require.Equal(t, "canceled", canceled.State)
 	require.InDelta(t, lost.SpentUSD, canceled.SpentUSD, 0.001)
 	require.NotEqual(t, lost.ID, next.ID)
@@ -123,10 +123,10 @@ func TestStateDirectoryVariableSelectsALocalCluster(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, fakecloud.Config{}, units.MB)
 	f.runInit("")
-	f.cli.Environment = append(f.cli.Environment, "HOPCOPY_STATE_DIR="+f.joinPath("state"))
-	f.locations = []string{sourceRegion + "=" + f.joinPath("data"), gcpRegion + "=" + f.joinPath("copy")}
-	fetchDocument[any](f, 0, f.buildCopyArguments()...)
-	require.DirExists(t, f.joinPath("state"))
+	f.CLI.Environment = append(f.CLI.Environment, "HOPCOPY_STATE_DIR="+f.JoinPath("state"))
+	f.locations = []string{sourceRegion + "=" + f.JoinPath("data"), gcpRegion + "=" + f.JoinPath("copy")}
+	f.RunJSONCommand(0, f.buildCopyArguments()...)
+	require.DirExists(t, f.JoinPath("state"))
 	require.Empty(t, f.cloud.ListVMs())
 }
 
@@ -146,13 +146,13 @@ func TestMonthlyBudgetCoversAJobThatAnotherMachineRunsDuringARental(t *testing.T
 		return 0
 	}}, units.MB, "gs")
 	f.runInit("", "--monthly-budget", "10")
-	fetchDocument[any](f, 0, "init", "--region", gcpRegion)
-	require.NoError(t, exec.Command("cp", "-aT", f.joinPath(".config"), f.joinPath("second")).Run())
+	f.RunJSONCommand(0, "init", "--region", gcpRegion)
+	require.NoError(t, exec.Command("cp", "-aT", f.JoinPath(".config"), f.JoinPath("second")).Run())
 	f.runRclone("touch", "gs:bucket/small/object")
 	holdsRental.Store(true)
-	process := f.cli.StartCommand(f.ctx, f.buildCopyArguments("--json", "--detach")...)
-	f.waitUntil("the first machine has read the work stores", isRentalHeld.Load)
-	other := harness.RequireDocument[harness.Job](f.ctx, t, f.buildSecondCLI(), 0,
+	process := f.StartCommand(f.buildCopyArguments("--json", "--detach")...)
+	f.WaitUntil("the first machine has read the work stores", isRentalHeld.Load)
+	other := f.WithCLI(f.buildSecondCLI()).RunJobCommand(0,
 		"cp", "gs://bucket/small", "gs://bucket/copy", "--max-cost", "20", "--strategy", "direct")
 	close(mayRent)
 	job, err := harness.DecodeResult[harness.Job](process.WaitForResult(), 0)
@@ -165,10 +165,10 @@ func TestRotatedReadTokenAppliesInAnotherSourceRegion(t *testing.T) {
 	f, _ := newThrottledFixture(t)
 	type pageDocument struct{ Token string }
 	job := f.startJob()
-	rotated := fetchDocument[pageDocument](f, 0, "cluster", "page", "--rotate-token")
+	rotated := harness.RequireDocument[pageDocument](f, 0, "cluster", "page", "--rotate-token")
 	require.NotEmpty(t, rotated.Token)
-	fetchDocument[any](f, 0, "job", "pause", job.ID)
-	f.runRclone("copy", f.joinPath("data"), "gs:bucket/run42")
-	fetchDocument[any](f, 0, "cp", "gs://bucket/run42", "s3://bucket/returned", "--max-cost", "20", "--detach")
-	require.Equal(t, rotated, fetchDocument[pageDocument](f, 0, "cluster", "page"))
+	f.RunJSONCommand(0, "job", "pause", job.ID)
+	f.runRclone("copy", f.JoinPath("data"), "gs:bucket/run42")
+	f.RunJSONCommand(0, "cp", "gs://bucket/run42", "s3://bucket/returned", "--max-cost", "20", "--detach")
+	require.Equal(t, rotated, harness.RequireDocument[pageDocument](f, 0, "cluster", "page"))
 }

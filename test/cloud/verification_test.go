@@ -15,10 +15,10 @@ func TestVerificationRentsItsVMsInTheRegionOfTheCopy(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, fakecloud.Config{}, units.MB, "gs")
 	f.runInit("")
-	f.requireDone(fetchDocument[harness.Job](f, 0, f.buildCopyArguments()...))
+	f.requireDone(f.RunJobCommand(0, f.buildCopyArguments()...))
 	earlierCount, earlierInvoice := len(f.cloud.ListVMs()), f.computeVMInvoice()
 
-	verified := fetchDocument[struct {
+	verified := harness.RequireDocument[struct {
 		ObjectsVerified int         `json:"objects_verified"`
 		Job             harness.Job `json:"job"`
 	}](f, 0, "verify", f.locations[1], "--max-cost", "20")
@@ -29,5 +29,5 @@ func TestVerificationRentsItsVMsInTheRegionOfTheCopy(t *testing.T) {
 	for _, vm := range f.cloud.ListVMs()[earlierCount:] {
 		require.Equal(t, gcpRegion, vm.Region, vm.Name)
 	}
-	require.Contains(t, f.cli.RunCommand(f.ctx, "job", "report", verified.Job.ID).Stdout, "Verified 60 objects")
+	require.Contains(t, f.RunCommand("job", "report", verified.Job.ID).Stdout, "Verified 60 objects")
 }

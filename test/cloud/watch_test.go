@@ -20,27 +20,27 @@ func TestWatchRentsACoordinatorOnlyWhileARunIsInFlight(t *testing.T) {
 	f.runInit("", "--monthly-budget", "15")
 	f.locations = []string{"s3://bucket", "gs://bucket"}
 	arguments := f.buildCopyArguments("--watch", "500ms", "--publish-last", "done", "--strategy", "direct")
-	watch := f.cli.StartCommand(f.ctx, arguments...)
+	watch := f.StartCommand(arguments...)
 	f.runRclone("touch", "s3:bucket/run42/done")
-	f.waitForJob()
+	f.waitForSubmission()
 	require.NoError(t, watch.Process.Kill())
 	t.Log(watch.WaitForResult().Stderr)
 
 	f.runRclone("touch", "s3:bucket/run43/done")
-	watch = f.cli.StartCommand(f.ctx, arguments...)
+	watch = f.StartCommand(arguments...)
 	var jobs []harness.Job
 	waitForJobs := func(count int) {
-		f.waitUntil("the last job is done and no VM is left", func() bool {
+		f.WaitUntil("the last job is done and no VM is left", func() bool {
 			if len(f.listExistingVMs()) > 0 {
 				return false
 			}
-			jobs = fetchDocument[harness.JobList](f, 0, "job", "list").Jobs
+			jobs = f.ListJobs()
 			return len(jobs) >= count && jobs[count-1].State == "done" && len(f.listExistingVMs()) == 0
 		})
 	}
 	waitForJobs(2)
 	f.runRclone("touch", "s3:bucket/run44/done")
-	f.waitUntil("the third job has a gateway", func() bool {
+	f.WaitUntil("the third job has a gateway", func() bool {
 		return slices.ContainsFunc(
 			f.listExistingVMs(),
 			func(vm fakecloud.VM) bool { return strings.HasPrefix(vm.Name, "gw-") },
@@ -60,5 +60,5 @@ func TestWatchRentsACoordinatorOnlyWhileARunIsInFlight(t *testing.T) {
 		spentUSD += job.SpentUSD
 	}
 	require.LessOrEqual(t, f.computeVMInvoice(), spentUSD)
-	require.NoError(t, bucketserver.CompareCopy(f.ctx, f.rcloneEnvironment, f.locations[0], f.locations[1]))
+	require.NoError(t, bucketserver.CompareCopy(f.Ctx, f.rcloneEnvironment, f.locations[0], f.locations[1]))
 }

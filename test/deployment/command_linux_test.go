@@ -39,7 +39,7 @@ func (f *fixture) writeFakeProvider() []string {
 	for name, script := range fakeProviderScripts {
 		// A shell would split this path.
 		path := f.writeFile("provider; scripts/"+name,
-			fmt.Sprintf("#!/bin/sh\ncd '%s' || exit\nbinary='%s'\n%s\n", f.root, binaryPath, script))
+			fmt.Sprintf("#!/bin/sh\ncd '%s' || exit\nbinary='%s'\n%s\n", f.Root, binaryPath, script))
 		flags = append(flags, "--"+name+"-command", path)
 	}
 	return flags
@@ -51,27 +51,27 @@ func TestJobRunsOnVMsOfOperatorExecutables(t *testing.T) {
 	f.generateSource(30 * units.MB)
 	f.writeFile("vms/relay gw-0rphan", "")
 	isFleetEmpty := func() bool {
-		entries, err := os.ReadDir(f.joinPath("vms"))
+		entries, err := os.ReadDir(f.JoinPath("vms"))
 		return err == nil && len(entries) == 0
 	}
 	f.startCoordinator(0, f.writeFakeProvider()...)
-	f.waitUntil("the orphan is deleted", isFleetEmpty)
+	f.WaitUntil("the orphan is deleted", isFleetEmpty)
 
 	job := f.runCopy(0, "--max-cost", "1", "--detach")
-	f.waitForDelivery(job, 0.3)
-	for _, node := range f.getStatus().Nodes {
+	f.WaitForDelivery(job.ID, 0.3)
+	for _, node := range f.GetStatus().Nodes {
 		if node.Region == "west" {
-			require.NoError(t, exec.Command(f.joinPath("provider; scripts/stop"), node.Region, node.ID).Run())
+			require.NoError(t, exec.Command(f.JoinPath("provider; scripts/stop"), node.Region, node.ID).Run())
 		}
 	}
 	require.NotEmpty(t, f.requireDone(job).FindEvents("gateway_lost"))
-	f.waitUntil("all VMs are deleted", isFleetEmpty)
+	f.WaitUntil("all VMs are deleted", isFleetEmpty)
 
-	starts, err := os.ReadFile(f.joinPath("starts"))
+	starts, err := os.ReadFile(f.JoinPath("starts"))
 	require.NoError(t, err)
 	require.True(t, bytes.Contains(starts, []byte("HOPCOPY_CLUSTER_ID=cluster-")))
 	require.False(t, bytes.Contains(starts, []byte("credentialsPem")))
-	require.FileExists(t, f.joinPath("extensions"))
+	require.FileExists(t, f.JoinPath("extensions"))
 }
 
 func TestOneHungStopOfFiveIsReportedAndFourVMsAreReleased(t *testing.T) {
@@ -85,21 +85,21 @@ func TestOneHungStopOfFiveIsReportedAndFourVMsAreReleased(t *testing.T) {
 			region.MaxVMs = 2
 		}
 	}
-	require.NoError(t, buildProfile(0.02).EditRegions(limitVMs).Save(f.joinPath("profile")))
+	require.NoError(t, buildProfile(0.02).EditRegions(limitVMs).Save(f.JoinPath("profile")))
 	f.writeFile("hung/relay", "")
-	require.NoError(t, os.Mkdir(f.joinPath("vms"), 0o755))
+	require.NoError(t, os.Mkdir(f.JoinPath("vms"), 0o755))
 	listVMs := func() []os.DirEntry {
-		entries, err := os.ReadDir(f.joinPath("vms"))
+		entries, err := os.ReadDir(f.JoinPath("vms"))
 		require.NoError(t, err)
 		return entries
 	}
 	f.startCoordinator(0, f.writeFakeProvider()...)
 
 	job := f.runCopy(0, "--max-cost", "1", "--deny-region", "vacant", "--detach")
-	f.waitForDelivery(job, 0.2)
+	f.WaitForDelivery(job.ID, 0.2)
 	require.Len(t, listVMs(), 5)
-	fetchDocument[harness.Job](f, 0, "job", "pause", job.ID)
-	job = fetchDocument[harness.Job](f, 4, "job", "wait", job.ID)
+	f.RunJobCommand(0, "job", "pause", job.ID)
+	job = f.RunJobCommand(4, "job", "wait", job.ID)
 
 	remainingVMs := listVMs()
 	require.Len(t, remainingVMs, 1)

@@ -12,9 +12,9 @@ func TestAnotherNameOfADestinationIsNoLostMount(t *testing.T) {
 	f.writeFile("source/object", "content")
 	f.startCoordinator(0, "--bootstrap")
 	f.startHosts("source", "west", "east")
-	path := f.joinPath("copy")
+	path := f.JoinPath("copy")
 	for _, destination := range []string{"west=" + path, "west=file://" + path + "?sync=fsync", "east=" + path, "west=" + path} {
 		f.waitForIdleHosts(3)
-		fetchDocument[harness.Job](f, 0, "cp", "source="+f.joinPath("source"), destination, "--max-cost", "1")
+		f.RunJobCommand(0, "cp", "source="+f.JoinPath("source"), destination, "--max-cost", "1")
 	}
 }

@@ -2,7 +2,6 @@
 package deployment
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"os/exec"
@@ -39,25 +38,21 @@ func TestMain(m *testing.M) {
 }
 
 type fixture struct {
-	t         *testing.T
-	ctx       context.Context
-	root      string
-	cli       harness.CLI
+	harness.Fixture
 	addresses []string
 }
 
 // newFixture creates credentials and the profile of buildProfile.
 func newFixture(t *testing.T, gbpsPerVM float64, addresses ...string) *fixture {
-	f := &fixture{
-		t: t, ctx: harness.NewTestContext(t), root: t.TempDir(), addresses: addresses, cli: harness.CLI{Binary: binaryPath},
-	}
-	require.NoError(t, buildProfile(gbpsPerVM).Save(f.joinPath("profile")))
-	fetchDocument[any](f, 0, "cluster", "credentials", f.joinPath("keys"), "--profile", f.joinPath("profile"),
+	f := &fixture{Fixture: harness.NewFixture(t, binaryPath, harness.TestTimeout), addresses: addresses}
+	f.PollInterval = pollInterval
+	require.NoError(t, buildProfile(gbpsPerVM).Save(f.JoinPath("profile")))
+	f.RunJSONCommand(0, "cluster", "credentials", f.JoinPath("keys"), "--profile", f.JoinPath("profile"),
 		"--region", strings.Join(regions, ","))
-	fetchDocument[any](f, 0, "work-store", "init", f.joinPath("work"))
-	f.cli.Flags = []string{"--config", f.writeFile("client.env",
+	f.RunJSONCommand(0, "work-store", "init", f.JoinPath("work"))
+	f.CLI.Flags = []string{"--config", f.writeFile("client.env",
 		fmt.Sprintf("HOPCOPY_SERVER=%s\nHOPCOPY_CREDENTIALS=%s\n",
-			strings.Join(addresses, ","), f.joinPath("keys/client.pem")))}
+			strings.Join(addresses, ","), f.JoinPath("keys/client.pem")))}
 	return f
 }
 
@@ -76,15 +71,13 @@ func buildProfile(gbpsPerVM float64) *profile.Profile {
 	}.BuildProfile()
 }
 
-func (f *fixture) joinPath(name string) string { return filepath.Join(f.root, name) }
-
 func (f *fixture) writeFile(name, content string) string {
-	path := f.joinPath(name)
-	require.NoError(f.t, os.MkdirAll(filepath.Dir(path), 0o755))
+	path := f.JoinPath(name)
+	require.NoError(f.T, os.MkdirAll(filepath.Dir(path), 0o755))
 	// A concurrent fork would hold a script open for writing, which makes its execution fail.
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()
-	require.NoError(f.t, os.WriteFile(path, []byte(content), 0o755))
+	require.NoError(f.T, os.WriteFile(path, []byte(content), 0o755))
 	return path
 }
 
@@ -103,32 +96,32 @@ func (m machine) killAndWait() {
 }
 
 func (f *fixture) startMachine(arguments ...string) machine {
-	log, err := os.CreateTemp(f.root, "*.log")
-	require.NoError(f.t, err)
+	log, err := os.CreateTemp(f.Root, "*.log")
+	require.NoError(f.T, err)
 	defer log.Close()
 	started := machine{exec.Command(arguments[0], arguments[1:]...)}
 	started.Stderr = log
 	started.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	require.NoError(f.t, started.Start())
-	f.t.Cleanup(func() {
+	require.NoError(f.T, started.Start())
+	f.T.Cleanup(func() {
 		started.killAndWait()
-		harness.PrintLogOnFailure(f.t, fmt.Sprint(arguments), log.Name())
+		harness.PrintLogOnFailure(f.T, fmt.Sprint(arguments), log.Name())
 	})
 	return started
 }
 
 func (f *fixture) startCoordinator(index int, flags ...string) machine {
-	return f.startMachine(slices.Concat(f.cli.Wrapper, []string{
+	return f.startMachine(slices.Concat(f.CLI.Wrapper, []string{
 		binaryPath, "coordinator", "--server", strings.Join(f.addresses, ","), "--id", fmt.Sprint(index + 1),
-		"--credentials", f.joinPath("keys/authority.pem"), "--profile", f.joinPath("profile"),
-		"--state-dir", f.joinPath("state"), "--work-store", f.joinPath("work"),
+		"--credentials", f.JoinPath("keys/authority.pem"), "--profile", f.JoinPath("profile"),
+		"--state-dir", f.JoinPath("state"), "--work-store", f.JoinPath("work"),
 	}, flags)...)
 }
 
 func (f *fixture) buildHostArguments(region string) []string {
 	return []string{
 		binaryPath, "gateway", "--server", strings.Join(f.addresses, ","),
-		"--credentials", f.joinPath("keys/join-" + region + ".pem"),
+		"--credentials", f.JoinPath("keys/join-" + region + ".pem"),
 	}
 }
 
@@ -139,60 +132,37 @@ func (f *fixture) startHosts(regions ...string) (hosts []machine) {
 	return hosts
 }
 
-func fetchDocument[Document any](f *fixture, expectedExitCode int, arguments ...string) Document {
-	f.t.Helper()
-	return harness.RequireDocument[Document](f.ctx, f.t, f.cli, expectedExitCode, arguments...)
-}
-
-func (f *fixture) waitUntil(description string, condition func() bool) {
-	f.t.Helper()
-	harness.WaitUntil(f.ctx, f.t, pollInterval, description, condition)
-}
-
-func (f *fixture) getStatus() harness.Status {
-	return fetchDocument[harness.Status](f, 0, "cluster", "status")
-}
-
 func areIdle(hosts []harness.Host) bool {
 	return !slices.ContainsFunc(hosts, func(host harness.Host) bool { return host.GatewayID != "" })
 }
 
 func (f *fixture) waitForIdleHosts(count int) {
-	f.waitUntil(fmt.Sprint(count, " hosts are idle"), func() bool {
-		hosts := f.getStatus().Hosts
+	f.WaitUntil(fmt.Sprint(count, " hosts are idle"), func() bool {
+		hosts := f.GetStatus().Hosts
 		return len(hosts) == count && areIdle(hosts)
 	})
 }
 
 func (f *fixture) generateSource(size units.Bytes) {
 	spec := dataset.Spec{Seed: 11, TotalBytes: size, ObjectCount: 200, Content: dataset.ContentBinary}
-	require.NoError(f.t, dataset.Generate(f.joinPath("source"), spec))
+	require.NoError(f.T, dataset.Generate(f.JoinPath("source"), spec))
 }
 
 func (f *fixture) runCopy(expectedExitCode int, flags ...string) harness.Job {
-	f.t.Helper()
+	f.T.Helper()
 	arguments := []string{
-		"cp", "source=" + f.joinPath("source"), "west=" + f.joinPath("west"), "east=" + f.joinPath("east"),
+		"cp", "source=" + f.JoinPath("source"), "west=" + f.JoinPath("west"), "east=" + f.JoinPath("east"),
 	}
-	return fetchDocument[harness.Job](f, expectedExitCode, append(arguments, flags...)...)
-}
-
-// waitForDelivery returns when the running job has delivered more than fraction of its bytes.
-func (f *fixture) waitForDelivery(job harness.Job, fraction float64) {
-	f.waitUntil("the job delivers data", func() bool {
-		job = fetchDocument[harness.Job](f, 0, "job", "status", job.ID)
-		require.Contains(f.t, []string{"listing", "running"}, job.State, job.Reason)
-		return job.State == "running" && float64(job.Destinations[0].BytesDelivered) > fraction*float64(job.BytesTotal)
-	})
+	return f.RunJobCommand(expectedExitCode, append(arguments, flags...)...)
 }
 
 // requireDone waits for the job, and checks its spend and every byte of both copies.
 func (f *fixture) requireDone(job harness.Job) harness.Job {
-	f.t.Helper()
-	job = fetchDocument[harness.Job](f, 0, "job", "wait", job.ID)
-	require.LessOrEqual(f.t, job.SpentUSD, job.MaxCostUSD)
+	f.T.Helper()
+	job = f.RunJobCommand(0, "job", "wait", job.ID)
+	require.LessOrEqual(f.T, job.SpentUSD, job.MaxCostUSD)
 	for _, destination := range job.Destinations {
-		require.NoError(f.t, dataset.CompareTrees(f.joinPath("source"), f.joinPath(destination.Region)))
+		require.NoError(f.T, dataset.CompareTrees(f.JoinPath("source"), f.JoinPath(destination.Region)))
 	}
 	return job
 }

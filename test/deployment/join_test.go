@@ -23,8 +23,8 @@ import (
 
 // newJoinProxy returns a handler that forwards requests to the coordinator as a host of region.
 func (f *fixture) newJoinProxy(region string) http.Handler {
-	credentials, err := pki.ReadCredentials(f.joinPath("keys/join-"+region+".pem"), pki.RoleHost)
-	require.NoError(f.t, err)
+	credentials, err := pki.ReadCredentials(f.JoinPath("keys/join-"+region+".pem"), pki.RoleHost)
+	require.NoError(f.T, err)
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "https", Host: f.addresses[0]})
 	proxy.Transport = credentials.NewTransport(pki.HasRole(pki.RoleCoordinator))
 	return proxy
@@ -32,17 +32,17 @@ func (f *fixture) newJoinProxy(region string) http.Handler {
 
 // interceptHost returns the arguments of a host of region whose requests go to handler.
 func (f *fixture) interceptHost(region string, handler http.HandlerFunc) []string {
-	authority, err := pki.ReadAuthority(f.joinPath("keys/authority.pem"))
-	require.NoError(f.t, err)
+	authority, err := pki.ReadAuthority(f.JoinPath("keys/authority.pem"))
+	require.NoError(f.T, err)
 	credentials, err := authority.IssueCredentials(pki.Identity{Role: pki.RoleCoordinator})
-	require.NoError(f.t, err)
+	require.NoError(f.T, err)
 	server := httptest.NewUnstartedServer(handler)
 	server.EnableHTTP2 = true
 	server.TLS = credentials.ServerConfig(pki.HasRole(pki.RoleHost))
 	server.StartTLS()
-	f.t.Cleanup(server.Close)
+	f.T.Cleanup(server.Close)
 	return []string{
-		"gateway", "--server", server.Listener.Addr().String(), "--credentials", f.joinPath("keys/join-" + region + ".pem"),
+		"gateway", "--server", server.Listener.Addr().String(), "--credentials", f.JoinPath("keys/join-" + region + ".pem"),
 	}
 }
 
@@ -50,16 +50,16 @@ func TestHostOfAnotherWireVersionExitsAndNamesBothVersions(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1, harness.ChooseAddresses(1)...)
 	f.startCoordinator(0, "--bootstrap")
-	f.getStatus()
+	f.GetStatus()
 	proxy := f.newJoinProxy("west")
-	result := f.cli.RunCommand(f.ctx, f.interceptHost("west", func(response http.ResponseWriter, request *http.Request) {
+	result := f.RunCommand(f.interceptHost("west", func(response http.ResponseWriter, request *http.Request) {
 		request.Header.Set("Hopcopy-Wire-Version", "4")
 		proxy.ServeHTTP(response, request)
 	})...)
 	require.Contains(t, result.Stderr,
 		fmt.Sprint("the host has wire version 4, but the coordinator has version ", wire.Version))
 	require.Positive(t, result.ExitCode)
-	require.Empty(t, f.getStatus().Hosts)
+	require.Empty(t, f.GetStatus().Hosts)
 }
 
 // readFirstMessage returns the first envelope of a streaming request: flags (1), length (4) and the message.
@@ -78,7 +78,7 @@ func TestAbandonedJoinRequestDoesNotDisplaceItsHost(t *testing.T) {
 	f.generateSource(units.MB)
 	f.startCoordinator(0, "--bootstrap")
 	f.startHosts("source", "east")
-	f.getStatus()
+	f.GetStatus()
 	proxy := f.newJoinProxy("west")
 	var abandoned atomic.Pointer[http.Request]
 	arguments := f.interceptHost("west", func(response http.ResponseWriter, request *http.Request) {
@@ -88,7 +88,7 @@ func TestAbandonedJoinRequestDoesNotDisplaceItsHost(t *testing.T) {
 		}
 		message, err := readFirstMessage(request.Body)
 		assert.NoError(t, err)
-		delayed := request.Clone(f.ctx)
+		delayed := request.Clone(f.Ctx)
 		delayed.Body = io.NopCloser(message)
 		abandoned.Store(delayed)
 		panic(http.ErrAbortHandler)
@@ -99,6 +99,6 @@ func TestAbandonedJoinRequestDoesNotDisplaceItsHost(t *testing.T) {
 	response := httptest.NewRecorder()
 	proxy.ServeHTTP(response, abandoned.Load())
 	require.Equal(t, http.StatusOK, response.Code)
-	require.Len(t, f.getStatus().Hosts, 3)
+	require.Len(t, f.GetStatus().Hosts, 3)
 	f.requireDone(f.runCopy(0, "--max-cost", "1"))
 }

@@ -21,17 +21,17 @@ import (
 )
 
 func (f *fixture) findLeaderIndex() int {
-	return slices.IndexFunc(f.getStatus().Nodes, func(node harness.Node) bool { return node.Leader })
+	return slices.IndexFunc(f.GetStatus().Nodes, func(node harness.Node) bool { return node.Leader })
 }
 
 // waitForVoters returns when every coordinator has caught up.
 func (f *fixture) waitForVoters() {
-	credentials, err := pki.ReadCredentials(f.joinPath("keys/client.pem"), pki.RoleClient)
-	require.NoError(f.t, err)
+	credentials, err := pki.ReadCredentials(f.JoinPath("keys/client.pem"), pki.RoleClient)
+	require.NoError(f.T, err)
 	client := http.Client{Transport: credentials.NewTransport(pki.HasRole(pki.RoleCoordinator))}
 	defer client.CloseIdleConnections()
 	for _, address := range f.addresses {
-		f.waitUntil(address+" is ready", func() bool {
+		f.WaitUntil(address+" is ready", func() bool {
 			response, err := client.Get("https://" + address + "/readyz")
 			return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
 		})
@@ -40,15 +40,15 @@ func (f *fixture) waitForVoters() {
 
 // mountWorkStore points a coordinator's symbolic link, which stands for its mount, at target.
 func (f *fixture) mountWorkStore(index int, target string) string {
-	path := f.joinPath(fmt.Sprint("mount-", index))
-	require.NoError(f.t, renameio.Symlink(target, path))
+	path := f.JoinPath(fmt.Sprint("mount-", index))
+	require.NoError(f.T, renameio.Symlink(target, path))
 	return path
 }
 
 func TestLeadershipMovesToACoordinatorWithTheWorkStore(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1, harness.ChooseAddresses(3)...)
-	work := f.joinPath("work")
+	work := f.JoinPath("work")
 	file := f.writeFile("not-a-directory", "")
 	// Coordinator 1 creates the group, and so is its first Raft leader.
 	for index, target := range []string{t.TempDir(), work, work} {
@@ -96,43 +96,43 @@ func checkDiskStall(t *testing.T, waitsForSync bool) {
 	f.waitForVoters()
 	stalledIndex := f.findLeaderIndex()
 	if waitsForSync {
-		f.waitUntil("the job waits for hosts", func() bool {
-			return fetchDocument[harness.Job](f, 0, "job", "status", job.ID).Reason != ""
+		f.WaitUntil("the job waits for hosts", func() bool {
+			return f.GetJob(job.ID).Reason != ""
 		})
-		fetchDocument[any](f, 0, "cluster", "page", "--rotate-token")
+		f.RunJSONCommand(0, "cluster", "page", "--rotate-token")
 	}
 	tracer := f.startMachine("strace", "-f", "-o", os.DevNull, "-p", fmt.Sprint(coordinators[stalledIndex].Process.Pid),
 		"-e", "trace=fdatasync", "-e", "inject=fdatasync:delay_enter=600s")
-	f.waitUntil("strace has attached", func() bool {
+	f.WaitUntil("strace has attached", func() bool {
 		log, _ := os.ReadFile(tracer.Stderr.(*os.File).Name())
 		return strings.Contains(string(log), "attached")
 	})
 	syncDeadline := time.Now().Add(2 * time.Second)
-	f.waitUntil("a sync is stalled", func() bool {
+	f.WaitUntil("a sync is stalled", func() bool {
 		return !waitsForSync || isSyncing(coordinators[stalledIndex].Process.Pid) || time.Now().After(syncDeadline)
 	})
 
-	fetchDocument[harness.Job](f, 0, "job", "pause", job.ID)
+	f.RunJobCommand(0, "job", "pause", job.ID)
 	successorIndex := f.findLeaderIndex()
 	require.NotEqual(t, stalledIndex, successorIndex)
 	tracer.sendSignal(syscall.SIGTERM)
 	_ = tracer.Wait()
 	f.waitForVoters()
-	fetchDocument[harness.Job](f, 0, "job", "cancel", job.ID)
+	f.RunJobCommand(0, "job", "cancel", job.ID)
 }
 
 func TestSecondClusterIsRefusedTheWorkStore(t *testing.T) {
 	t.Parallel()
 	owner := newFixture(t, 1, harness.ChooseAddresses(1)...)
 	owner.startCoordinator(0, "--bootstrap")
-	owner.getStatus()
+	owner.GetStatus()
 	other := newFixture(t, 1, harness.ChooseAddresses(1)...)
-	other.startCoordinator(0, "--bootstrap", "--work-store", owner.joinPath("work"))
-	require.Contains(t, other.cli.RunCommand(other.ctx, "job", "list").Stderr, "the work store belongs to another cluster")
+	other.startCoordinator(0, "--bootstrap", "--work-store", owner.JoinPath("work"))
+	require.Contains(t, other.RunCommand("job", "list").Stderr, "the work store belongs to another cluster")
 
-	require.NoError(t, os.RemoveAll(owner.joinPath("work/.hopcopy/claims")))
-	other.waitUntil("the second cluster serves", func() bool {
-		return other.cli.RunCommand(other.ctx, "job", "list").ExitCode == 0
+	require.NoError(t, os.RemoveAll(owner.JoinPath("work/.hopcopy/claims")))
+	other.WaitUntil("the second cluster serves", func() bool {
+		return other.RunCommand("job", "list").ExitCode == 0
 	})
 }
 
@@ -141,10 +141,10 @@ func TestRotatedReadTokenSurvivesARestart(t *testing.T) {
 	type page struct{ Token string }
 	f := newFixture(t, 1, harness.ChooseAddresses(1)...)
 	coordinator := f.startCoordinator(0, "--bootstrap")
-	first := fetchDocument[page](f, 0, "cluster", "page")
-	rotated := fetchDocument[page](f, 0, "cluster", "page", "--rotate-token")
+	first := harness.RequireDocument[page](f, 0, "cluster", "page")
+	rotated := harness.RequireDocument[page](f, 0, "cluster", "page", "--rotate-token")
 	require.NotEqual(t, first, rotated)
 	coordinator.killAndWait()
 	f.startCoordinator(0)
-	require.Equal(t, rotated, fetchDocument[page](f, 0, "cluster", "page"))
+	require.Equal(t, rotated, harness.RequireDocument[page](f, 0, "cluster", "page"))
 }

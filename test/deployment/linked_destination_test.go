@@ -14,17 +14,17 @@ func TestDestinationThatALinkPlacesInsideTheSourceFailsTheJob(t *testing.T) {
 	f := newFixture(t, 1, harness.ChooseAddresses(1)...)
 	f.writeFile("source/object", "outer")
 	f.writeFile("source/inner/object", "inner")
-	require.NoError(t, os.Symlink(f.joinPath("source"), f.joinPath("link")))
+	require.NoError(t, os.Symlink(f.JoinPath("source"), f.JoinPath("link")))
 	f.startCoordinator(0, "--bootstrap")
 	f.startHosts("source", "west")
 	for _, destination := range []string{
-		"source=" + f.joinPath("link/inner"), "west=" + f.joinPath("link/inner"), "west=" + f.joinPath("link/new"),
+		"source=" + f.JoinPath("link/inner"), "west=" + f.JoinPath("link/inner"), "west=" + f.JoinPath("link/new"),
 	} {
 		f.waitForIdleHosts(2)
-		job := fetchDocument[harness.Job](f, 1, "cp", "source="+f.joinPath("source"), destination, "--max-cost", "1")
+		job := f.RunJobCommand(1, "cp", "source="+f.JoinPath("source"), destination, "--max-cost", "1")
 		require.Contains(t, job.Reason, "overlaps", destination)
-		require.NoDirExists(t, f.joinPath("source/inner/.hopcopy"), destination)
-		require.NoDirExists(t, f.joinPath("source/new"), destination)
+		require.NoDirExists(t, f.JoinPath("source/inner/.hopcopy"), destination)
+		require.NoDirExists(t, f.JoinPath("source/new"), destination)
 	}
 }
 
@@ -36,21 +36,19 @@ func TestPartnersLinkAtTheDestinationRootFailsTheJob(t *testing.T) {
 	f := newFixture(t, 1, harness.ChooseAddresses(1)...)
 	f.writeFile("source/object", "source")
 	f.writeFile("other/own", "other partner")
-	require.NoError(t, os.Symlink("other", f.joinPath("link")))
-	require.NoError(t, os.Lchown(f.joinPath("link"), 4242, 4242))
+	require.NoError(t, os.Symlink("other", f.JoinPath("link")))
+	require.NoError(t, os.Lchown(f.JoinPath("link"), 4242, 4242))
 	f.startCoordinator(0, "--bootstrap")
 	f.startHosts("source", "west")
 	f.waitForIdleHosts(2)
-	job := fetchDocument[harness.Job](
-		f,
-		1,
+	job := f.RunJobCommand(1,
 		"cp",
-		"source="+f.joinPath("source"),
-		"west="+f.joinPath("link"),
+		"source="+f.JoinPath("source"),
+		"west="+f.JoinPath("link"),
 		"--max-cost",
 		"1",
 	)
 	require.Contains(t, job.Reason, "of user 4242")
-	require.NoFileExists(t, f.joinPath("other/object"))
-	require.NoDirExists(t, f.joinPath("other/.hopcopy"))
+	require.NoFileExists(t, f.JoinPath("other/object"))
+	require.NoDirExists(t, f.JoinPath("other/.hopcopy"))
 }

@@ -15,9 +15,9 @@ func TestMeasuredProfileKeepsTheQuotaOfADeniedRegion(t *testing.T) {
 	f.startCoordinator(0, "--bootstrap", "--deny-region", "relay")
 	f.startHosts("source", "west")
 	f.waitForIdleHosts(2)
-	fetchDocument[any](f, 0, "profile", "measure", "--max-cost", "1", "--output", f.joinPath("measured"))
+	f.RunJSONCommand(0, "profile", "measure", "--max-cost", "1", "--output", f.JoinPath("measured"))
 
-	measured, err := profile.Load(f.joinPath("measured"))
+	measured, err := profile.Load(f.JoinPath("measured"))
 	require.NoError(t, err)
 	require.Equal(t, buildProfile(0.02).Regions, measured.Regions)
 }

@@ -16,21 +16,21 @@ func TestJobPausesWhenTheOnlyHostLacksTheMount(t *testing.T) {
 	f.startCoordinator(0, "--bootstrap")
 	f.startHosts("source", "west")
 	f.waitForIdleHosts(2)
-	root := f.joinPath("mount/copy")
+	root := f.JoinPath("mount/copy")
 	runCopy := func(expectedExitCode int) harness.Job {
-		return fetchDocument[harness.Job](f, expectedExitCode,
-			"cp", "source="+f.joinPath("source"), "west="+root, "--max-cost", "1", "--retry-for", "1s")
+		return f.RunJobCommand(expectedExitCode,
+			"cp", "source="+f.JoinPath("source"), "west="+root, "--max-cost", "1", "--retry-for", "1s")
 	}
 
-	require.Contains(t, runCopy(4).Reason, f.joinPath("mount")+`" does not exist`)
-	require.NoDirExists(t, f.joinPath("mount"))
-	require.NoError(t, os.Mkdir(f.joinPath("mount"), 0o755))
+	require.Contains(t, runCopy(4).Reason, f.JoinPath("mount")+`" does not exist`)
+	require.NoDirExists(t, f.JoinPath("mount"))
+	require.NoError(t, os.Mkdir(f.JoinPath("mount"), 0o755))
 	completed := runCopy(0)
 
-	require.NoError(t, os.Rename(root, f.joinPath("unmounted")))
+	require.NoError(t, os.Rename(root, f.JoinPath("unmounted")))
 	identityName := "mount/copy/.hopcopy/identities/" + completed.ID
 	for range 2 {
-		require.Contains(t, runCopy(4).Reason, f.joinPath(identityName))
+		require.Contains(t, runCopy(4).Reason, f.JoinPath(identityName))
 		require.NoDirExists(t, root)
 	}
 	f.writeFile(identityName, "")

@@ -18,14 +18,14 @@ func TestJobThatWasPausedInItsListingContinuesOnAMovedWorkStore(t *testing.T) {
 	f.startHosts("source", "west")
 	f.waitForIdleHosts(2)
 	// The destination's parent is missing, so the job pauses in its listing.
-	job := fetchDocument[harness.Job](f, harness.ExitPaused,
-		"cp", "source="+f.joinPath("source"), "west="+f.joinPath("parent/copy"), "--max-cost", "1")
+	job := f.RunJobCommand(harness.ExitPaused,
+		"cp", "source="+f.JoinPath("source"), "west="+f.JoinPath("parent/copy"), "--max-cost", "1")
 	f.waitForIdleHosts(2)
 	coordinator.killAndWait()
 
-	require.NoError(t, os.Rename(f.joinPath("work"), f.joinPath("moved")))
-	require.NoError(t, os.Mkdir(f.joinPath("parent"), 0o755))
-	f.startCoordinator(0, "--work-store", f.joinPath("moved"))
+	require.NoError(t, os.Rename(f.JoinPath("work"), f.JoinPath("moved")))
+	require.NoError(t, os.Mkdir(f.JoinPath("parent"), 0o755))
+	f.startCoordinator(0, "--work-store", f.JoinPath("moved"))
 	f.waitForIdleHosts(2)
-	require.Equal(t, "done", fetchDocument[harness.Job](f, 0, "job", "resume", job.ID).State)
+	require.Equal(t, "done", f.RunJobCommand(0, "job", "resume", job.ID).State)
 }

@@ -29,20 +29,20 @@ func newNetworkClassFixture(t *testing.T, flags ...string) (*fixture, harness.Pl
 	require.NoError(t, network.EditRegions(func(region *profile.Region) {
 		region.NetworkClass = "standard"
 		region.MTU = 1500
-	}).Save(f.joinPath("profile")))
+	}).Save(f.JoinPath("profile")))
 	f.writeFile("vms/.keep", "")
 	f.startCoordinator(0, append(f.writeFakeProvider(), flags...)...)
-	local := harness.CLI{Binary: binaryPath, Flags: []string{"--profile", f.joinPath("profile")}}
-	return f, harness.RequireDocument[harness.Plan](f.ctx, t, local, 0, planArguments...)
+	local := harness.CLI{Binary: binaryPath, Flags: []string{"--profile", f.JoinPath("profile")}}
+	return f, harness.RequireDocument[harness.Plan](f.WithCLI(local), 0, planArguments...)
 }
 
 func TestConfirmedNetworkClassIsQuotedAndLaunched(t *testing.T) {
 	f, expected := newNetworkClassFixture(t, "--network-class=standard")
-	require.Equal(t, expected, fetchDocument[harness.Plan](f, 0, planArguments...))
+	require.Equal(t, expected, harness.RequireDocument[harness.Plan](f, 0, planArguments...))
 
 	f.generateSource(units.MB)
 	f.runCopy(0, "--max-cost=1", "--dry-run")
-	paths, err := filepath.Glob(f.joinPath("gw-*.json"))
+	paths, err := filepath.Glob(f.JoinPath("gw-*.json"))
 	require.NoError(t, err)
 	content, err := os.ReadFile(paths[0])
 	require.NoError(t, err)
@@ -53,7 +53,7 @@ func TestConfirmedNetworkClassIsQuotedAndLaunched(t *testing.T) {
 
 func TestUnconfirmedNetworkClassCostsTheDefaultPrices(t *testing.T) {
 	f, cheap := newNetworkClassFixture(t)
-	require.InEpsilon(t, 2*cheap.CostUSD, fetchDocument[harness.Plan](f, 0, planArguments...).CostUSD, 1e-3)
+	require.InEpsilon(t, 2*cheap.CostUSD, harness.RequireDocument[harness.Plan](f, 0, planArguments...).CostUSD, 1e-3)
 }
 
 func TestNoJobUsesARegionThatTheOperatorDenies(t *testing.T) {

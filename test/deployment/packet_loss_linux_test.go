@@ -35,7 +35,7 @@ func (n namespace) runScript(t *testing.T, script string) string {
 func (f *fixture) createNamespace() namespace {
 	created := namespace(f.startMachine("unshare",
 		"--net", "sleep", fmt.Sprint(harness.TestTimeout.Seconds())).Process.Pid)
-	f.waitUntil("the namespace exists", func() bool {
+	f.WaitUntil("the namespace exists", func() bool {
 		name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", created))
 		return string(name) == "sleep\n"
 	})
@@ -51,7 +51,7 @@ type lossyNetwork struct {
 
 func newLossyNetwork(f *fixture, lossPercent int) *lossyNetwork {
 	network := &lossyNetwork{fixture: f, router: f.createNamespace()}
-	network.router.runScript(f.t, fmt.Sprintf(`
+	network.router.runScript(f.T, fmt.Sprintf(`
 		echo 1 >/proc/sys/net/ipv4/ip_forward
 		nft add table ip loss
 		nft add chain ip loss forwarded '{ type filter hook forward priority 0; }'
@@ -63,11 +63,11 @@ func newLossyNetwork(f *fixture, lossPercent int) *lossyNetwork {
 func (n *lossyNetwork) addMachine() (added namespace, address string) {
 	added = n.createNamespace()
 	index := len(n.machines)
-	n.router.runScript(n.t, fmt.Sprintf(`
+	n.router.runScript(n.T, fmt.Sprintf(`
 		ip link add port%[1]d mtu 1500 type veth peer name uplink mtu 1500 netns %[2]d
 		ip address add 10.0.%[1]d.1/24 dev port%[1]d
 		ip link set port%[1]d up`, index, added))
-	added.runScript(n.t, fmt.Sprintf(`
+	added.runScript(n.T, fmt.Sprintf(`
 		ip link set lo up
 		ip address add 10.0.%[1]d.2/24 dev uplink
 		ip link set uplink gso_max_segs 1 up
@@ -81,10 +81,10 @@ func (n *lossyNetwork) readSentBytes() (total float64) {
 	const sentBytesColumn = 8
 	for _, machine := range n.machines {
 		table, err := os.ReadFile(fmt.Sprintf("/proc/%d/net/dev", machine))
-		require.NoError(n.t, err)
+		require.NoError(n.T, err)
 		_, row, _ := strings.Cut(string(table), "uplink:")
 		count, err := strconv.ParseFloat(strings.Fields(row)[sentBytesColumn], 64)
-		require.NoError(n.t, err)
+		require.NoError(n.T, err)
 		total += count
 	}
 	return total
@@ -112,11 +112,11 @@ func TestKernelCountersStayBelowLedgerUnderPacketLoss(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t, 0.05, "10.0.0.2:7400")
 			setMTU := func(region *profile.Region) { region.MTU = 1500 }
-			require.NoError(t, buildProfile(0.05).EditRegions(setMTU).Save(f.joinPath("profile")))
+			require.NoError(t, buildProfile(0.05).EditRegions(setMTU).Save(f.JoinPath("profile")))
 			f.generateSource(units.Bytes(*packetLossMegabytes) * units.MB)
 			network := newLossyNetwork(f, lossPercent)
 			control, _ := network.addMachine()
-			f.cli.Wrapper = control.buildWrapper()
+			f.CLI.Wrapper = control.buildWrapper()
 			f.startCoordinator(0, append(test.flags, "--bootstrap")...)
 			for _, region := range []string{"source", "source", "relay", "west", "west", "east"} {
 				host, address := network.addMachine()
@@ -124,23 +124,24 @@ func TestKernelCountersStayBelowLedgerUnderPacketLoss(t *testing.T) {
 					[]string{"--listen", address + ":7401"})...)
 			}
 			f.waitForIdleHosts(len(network.machines) - 1)
-			minCost := fetchDocument[harness.Plan](f, 3, "plan", "--from=source", "--to=west", "--to=east", "--max-cost=0",
+			minCost := harness.RequireDocument[harness.Plan](f, 3, "plan", "--from=source", "--to=west", "--to=east",
+				"--max-cost=0",
 				fmt.Sprint("--size=", *packetLossMegabytes, "MB")).MinCostUSD
 
 			baseline := network.readSentBytes()
 			job := f.runCopy(0, "--detach", "--max-cost", harness.FormatNumber(test.capFactor*minCost))
 			// Until the ledger pays for a gateway, none may run. The pool's heartbeats meanwhile count in all later samples.
-			f.waitUntil("the ledger pays for a gateway", func() bool {
-				hosts := f.getStatus().Hosts
-				isPaid := fetchDocument[harness.Job](f, 0, "job", "status", job.ID).CommittedUSD > 0
+			f.WaitUntil("the ledger pays for a gateway", func() bool {
+				hosts := f.GetStatus().Hosts
+				isPaid := f.GetJob(job.ID).CommittedUSD > 0
 				require.True(t, isPaid || areIdle(hosts))
 				return isPaid
 			})
 			sampleCount := 0
 			highestRatio := 0.0
-			f.waitUntil("the job ends", func() bool {
+			f.WaitUntil("the job ends", func() bool {
 				sentBytes := network.readSentBytes() - baseline
-				job = fetchDocument[harness.Job](f, 0, "job", "status", job.ID)
+				job = f.GetJob(job.ID)
 				require.LessOrEqual(t, sentBytes, convertToBytes(job.CommittedUSD))
 				require.LessOrEqual(t, job.CommittedUSD, job.MaxCostUSD)
 				sampleCount++

@@ -20,8 +20,8 @@ func TestPlansUseOnlyHostsThatExist(t *testing.T) {
 	f.startCoordinator(0, "--bootstrap")
 	f.startHosts("source", "source", "relay", "west")
 	job := f.runCopy(0, "--max-cost", "1", "--detach")
-	f.waitUntil("the job waits for a host", func() bool {
-		return fetchDocument[harness.Job](f, 0, "job", "status",
+	f.WaitUntil("the job waits for a host", func() bool {
+		return f.RunJobCommand(0, "job", "status",
 			job.ID).Reason == "waiting for a VM in east: the provider has none"
 	})
 	f.startHosts("east")
@@ -29,15 +29,16 @@ func TestPlansUseOnlyHostsThatExist(t *testing.T) {
 	expectedVMs := map[string]int{"source": 2, "relay": 1, "west": 1, "east": 1}
 	require.Equal(t, expectedVMs, f.requireDone(job).AdmittedPlan.VMs)
 	f.waitForIdleHosts(5)
-	plan := fetchDocument[harness.Plan](f, 0, "plan", "--from=source", "--to=west", "--to=east", "--size=1GB",
+	plan := harness.RequireDocument[harness.Plan](f, 0, "plan", "--from=source", "--to=west", "--to=east", "--size=1GB",
 		"--max-cost=10")
 	require.Equal(t, expectedVMs, plan.VMs)
 
 	f.writeFile("source/added", "content")
 	repeated := f.requireDone(f.runCopy(0, "--max-cost", "1"))
 	require.EqualValues(t, 1, repeated.Destinations[0].ObjectsNeeded)
-	require.Equal(t, repeated.ID, fetchDocument[harness.Job](f, 0, "job", "report", repeated.ID).ID)
-	require.Contains(t, fetchDocument[struct{ URLs []string }](f, 0, "cluster", "page").URLs[0], "https://"+f.addresses[0])
+	require.Equal(t, repeated.ID, f.RunJobCommand(0, "job", "report", repeated.ID).ID)
+	require.Contains(t, harness.RequireDocument[struct{ URLs []string }](f, 0, "cluster", "page").URLs[0],
+		"https://"+f.addresses[0])
 }
 
 func TestJobSurvivesLossOfLeaderAndHosts(t *testing.T) {
@@ -52,10 +53,10 @@ func TestJobSurvivesLossOfLeaderAndHosts(t *testing.T) {
 	f.waitForIdleHosts(len(hosts))
 	job := f.runCopy(0, "--max-cost", "1", "--detach")
 
-	f.waitForDelivery(job, 0.05)
-	leaderIndex := slices.IndexFunc(f.getStatus().Nodes, func(node harness.Node) bool { return node.Leader })
+	f.WaitForDelivery(job.ID, 0.05)
+	leaderIndex := slices.IndexFunc(f.GetStatus().Nodes, func(node harness.Node) bool { return node.Leader })
 	coordinators[leaderIndex].killAndWait()
-	f.waitForDelivery(job, 0.3)
+	f.WaitForDelivery(job.ID, 0.3)
 	f.startCoordinator(leaderIndex)
 	hosts[0].killAndWait()
 	hosts[1].sendSignal(syscall.SIGSTOP)
@@ -74,14 +75,14 @@ func TestRestartedHostIsUsedBeforeTheStopOfItsGatewayTimesOut(t *testing.T) {
 	const gbpsPerVM = 0.05
 	f := newFixture(t, gbpsPerVM, harness.ChooseAddresses(1)...)
 	network := buildProfile(gbpsPerVM).EditRegions(func(region *profile.Region) { region.VMBootTime = 2 * time.Minute })
-	require.NoError(t, network.Save(f.joinPath("profile")))
+	require.NoError(t, network.Save(f.JoinPath("profile")))
 	f.generateSource(20 * units.MB)
 	f.startCoordinator(0, "--bootstrap")
 	hosts := f.startHosts("source", "west", "east")
 	f.waitForIdleHosts(len(hosts))
 	job := f.runCopy(0, "--max-cost", "1", "--detach")
 
-	f.waitForDelivery(job, 0.05)
+	f.WaitForDelivery(job.ID, 0.05)
 	hosts[0].killAndWait()
 	f.startHosts("source")
 
@@ -94,13 +95,13 @@ func TestInvalidSettingsAreRejectedWithTheirCause(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1, harness.ChooseAddresses(1)...)
 	f.startCoordinator(0, "--bootstrap")
-	f.getStatus()
-	fetchDocument[any](f, 0, "cluster", "credentials", f.joinPath("keys"), "--region=aws:us-east-1")
-	fetchDocument[any](f, 0, "cluster", "credentials", f.joinPath("other"), "--region=aws:us-east-1")
-	selectCredentials := func(name string) string { return "--credentials=" + f.joinPath(name) }
+	f.GetStatus()
+	f.RunJSONCommand(0, "cluster", "credentials", f.JoinPath("keys"), "--region=aws:us-east-1")
+	f.RunJSONCommand(0, "cluster", "credentials", f.JoinPath("other"), "--region=aws:us-east-1")
+	selectCredentials := func(name string) string { return "--credentials=" + f.JoinPath(name) }
 	coordinator := []string{
-		"coordinator", "--state-dir", f.joinPath("unused"),
-		"--work-store", f.joinPath("work"), selectCredentials("keys/authority.pem"),
+		"coordinator", "--state-dir", f.JoinPath("unused"),
+		"--work-store", f.JoinPath("work"), selectCredentials("keys/authority.pem"),
 	}
 	for expected, arguments := range map[string][]string{
 		"expected 1 or 3":                        append(coordinator, "--server=127.0.0.1:1,127.0.0.1:2"),
@@ -115,19 +116,19 @@ func TestInvalidSettingsAreRejectedWithTheirCause(t *testing.T) {
 		"the credentials are not of the cluster": {"job", "list", selectCredentials("other/client.pem")},
 		"expected HOST:PORT":                     {"job", "list", "--server=127.0.0.1"},
 		"use one of them": {
-			"job", "list", "--server", f.addresses[0], "--state-dir", f.joinPath("unused"),
+			"job", "list", "--server", f.addresses[0], "--state-dir", f.JoinPath("unused"),
 		},
 		"HOPCOPY_BOOTSTRAP": {
 			"job", "list", "--config", f.writeFile("invalid.env", "HOPCOPY_BOOTSTRAP=true\n"),
 		},
 		"applies to a local cluster": {"cluster", "down"},
-		"is relative":                {"cp", "source=data", "west=" + f.joinPath("west"), "--max-cost=1"},
+		"is relative":                {"cp", "source=data", "west=" + f.JoinPath("west"), "--max-cost=1"},
 	} {
-		cli := f.cli
+		cli := f.CLI
 		if slices.Contains(arguments, "--config") {
 			cli.Flags = nil
 		}
-		result := cli.RunCommand(f.ctx, arguments...)
+		result := cli.RunCommand(f.Ctx, arguments...)
 		require.Positive(t, result.ExitCode, arguments)
 		require.Contains(t, result.Stderr, expected)
 	}

@@ -14,14 +14,14 @@ func TestRefusedJobLeavesItsDestinationsAsTheyWere(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1, harness.ChooseAddresses(1)...)
 	f.generateSource(100 * units.MB)
-	require.NoError(t, os.Mkdir(f.joinPath("empty"), 0o755))
+	require.NoError(t, os.Mkdir(f.JoinPath("empty"), 0o755))
 	f.startCoordinator(0, "--bootstrap")
 	f.startHosts("source", "west")
 	f.waitForIdleHosts(2)
-	fetchDocument[harness.Job](f, 3, "cp", "source="+f.joinPath("source"),
-		"west="+f.joinPath("new"), "west="+f.joinPath("empty"), "--max-cost", "0.005")
-	require.NoDirExists(t, f.joinPath("new"))
-	entries, err := os.ReadDir(f.joinPath("empty"))
+	f.RunJobCommand(3, "cp", "source="+f.JoinPath("source"),
+		"west="+f.JoinPath("new"), "west="+f.JoinPath("empty"), "--max-cost", "0.005")
+	require.NoDirExists(t, f.JoinPath("new"))
+	entries, err := os.ReadDir(f.JoinPath("empty"))
 	require.NoError(t, err)
 	require.Empty(t, entries)
 }

@@ -14,13 +14,13 @@ func TestGroupOfCoordinatorsRunsExecutablesWithRelativePaths(t *testing.T) {
 	orphanPath := f.writeFile("vms/relay gw-0rphan", "")
 	flags := f.writeFakeProvider()
 	for index, flag := range flags {
-		flags[index] = strings.Replace(flag, f.root, ".", 1)
+		flags[index] = strings.Replace(flag, f.Root, ".", 1)
 	}
-	f.cli.Wrapper = []string{"env", "-C", f.root}
+	f.CLI.Wrapper = []string{"env", "-C", f.Root}
 	for index := range f.addresses {
 		f.startCoordinator(index, flags...)
 	}
-	f.waitUntil("the orphan is deleted", func() bool {
+	f.WaitUntil("the orphan is deleted", func() bool {
 		_, err := os.Stat(orphanPath)
 		return err != nil
 	})

@@ -19,23 +19,23 @@ func TestHostsGetTheRemoteOfTheCoordinatorAndEventsNameTheClient(t *testing.T) {
 	f := newFixture(t, 1, harness.ChooseAddresses(1)...)
 	f.writeFile("source/object", "content")
 	server := bucketserver.StartForTest(t, "s3", "west")
-	require.NoError(t, server.CreateBucket(f.ctx, "data"))
+	require.NoError(t, server.CreateBucket(f.Ctx, "data"))
 	f.startCoordinator(0, "--bootstrap", "--config", f.writeFile("remotes.conf", server.FormatRemoteSection("partner")))
 	f.startHosts("source", "west")
 	f.waitForIdleHosts(2)
-	fetchDocument[any](f, 0, "cluster", "credentials", f.joinPath("keys"), "--client", "ada")
+	f.RunJSONCommand(0, "cluster", "credentials", f.JoinPath("keys"), "--client", "ada")
 
 	section := "[partner]\ntype = s3\ncluster_credentials = true\nendpoint = http://" + server.Address
-	f.cli.Flags = []string{
-		"--credentials", f.joinPath("keys/client-ada.pem"), "--server", f.addresses[0],
+	f.CLI.Flags = []string{
+		"--credentials", f.JoinPath("keys/client-ada.pem"), "--server", f.addresses[0],
 		"--config", f.writeFile("client.conf", section),
 	}
 	type event struct{ Kind, Client string }
-	job := fetchDocument[struct{ Events []event }](f, 0,
-		"cp", "source="+f.joinPath("source"), "west=partner:data/copy", "--max-cost", "1")
+	job := harness.RequireDocument[struct{ Events []event }](f, 0,
+		"cp", "source="+f.JoinPath("source"), "west=partner:data/copy", "--max-cost", "1")
 	require.Contains(t, job.Events, event{Kind: "submitted", Client: "ada"})
 	require.Contains(t, job.Events, event{Kind: "done"})
-	require.NoError(t, bucketserver.CompareCopy(f.ctx, server.ListEnvironment(), f.joinPath("source"), "s3://data/copy"))
+	require.NoError(t, bucketserver.CompareCopy(f.Ctx, server.ListEnvironment(), f.JoinPath("source"), "s3://data/copy"))
 }
 
 func TestResumedJobPrefersTheCoordinatorsKeyToAnEarlierClients(t *testing.T) {
@@ -43,7 +43,7 @@ func TestResumedJobPrefersTheCoordinatorsKeyToAnEarlierClients(t *testing.T) {
 	f := newFixture(t, 1, harness.ChooseAddresses(1)...)
 	f.writeFile("source/object", "content")
 	server := bucketserver.StartForTest(t, "s3", "west")
-	require.NoError(t, server.CreateBucket(f.ctx, "data"))
+	require.NoError(t, server.CreateBucket(f.Ctx, "data"))
 	proxy := server.StartProxy(t)
 	proxy.SetHandler(func(e *bucketserver.Exchange) {
 		isRevoked := strings.Contains(e.Request.Header.Get("Authorization"), "=revoked/")
@@ -56,25 +56,25 @@ func TestResumedJobPrefersTheCoordinatorsKeyToAnEarlierClients(t *testing.T) {
 	f.startCoordinator(0, "--bootstrap", "--config", f.writeFile("remotes.conf", proxy.FormatRemoteSection("partner")))
 	f.startHosts("source", "west")
 	f.waitForIdleHosts(2)
-	flags := []string{"--credentials", f.joinPath("keys/client.pem"), "--server", f.addresses[0]}
-	f.cli.Flags = slices.Concat(flags,
+	flags := []string{"--credentials", f.JoinPath("keys/client.pem"), "--server", f.addresses[0]}
+	f.CLI.Flags = slices.Concat(flags,
 		[]string{"--config", f.writeFile("client.conf", proxy.FormatRemoteSection("partner", "access_key_id = revoked"))})
-	job := fetchDocument[harness.Job](f, harness.ExitPaused,
-		"cp", "source="+f.joinPath("source"), "west=partner:data/copy", "--max-cost", "1")
+	job := f.RunJobCommand(harness.ExitPaused,
+		"cp", "source="+f.JoinPath("source"), "west=partner:data/copy", "--max-cost", "1")
 
 	section := "[partner]\ntype = s3\ncluster_credentials = true\nendpoint = http://" + proxy.Address
-	f.cli.Flags = slices.Concat(flags, []string{"--config", f.writeFile("operator.conf", section)})
-	fetchDocument[harness.Job](f, 0, "job", "resume", job.ID)
+	f.CLI.Flags = slices.Concat(flags, []string{"--config", f.writeFile("operator.conf", section)})
+	f.RunJobCommand(0, "job", "resume", job.ID)
 }
 
 func TestSourceHostWithAnotherEndpointPausesTheJob(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1, harness.ChooseAddresses(1)...)
 	server := bucketserver.StartForTest(t, "s3", "source")
-	require.NoError(t, server.CreateBucket(f.ctx, "data"))
-	source, err := server.OpenBucket(f.ctx, "data")
+	require.NoError(t, server.CreateBucket(f.Ctx, "data"))
+	source, err := server.OpenBucket(f.Ctx, "data")
 	require.NoError(t, err)
-	require.NoError(t, source.PutObject(f.ctx, "run/object", []byte("content"), nil))
+	require.NoError(t, source.PutObject(f.Ctx, "run/object", []byte("content"), nil))
 	failing := server.StartProxy(t)
 	failing.SetHandler(func(e *bucketserver.Exchange) {
 		if e.ForwardRequest(); e.IsDownload() {
@@ -88,12 +88,12 @@ func TestSourceHostWithAnotherEndpointPausesTheJob(t *testing.T) {
 	f.startHosts("west")
 	first := startSourceHost(&failing.Server)
 	f.waitForIdleHosts(2)
-	job := fetchDocument[harness.Job](f, harness.ExitPaused,
-		"cp", "source=s3://data/run", "west="+f.joinPath("copy"), "--max-cost", "1")
+	job := f.RunJobCommand(harness.ExitPaused,
+		"cp", "source=s3://data/run", "west="+f.JoinPath("copy"), "--max-cost", "1")
 	require.Contains(t, job.Reason, "StatusCode: 507")
 
 	first.sendSignal(syscall.SIGTERM)
 	_ = first.Wait() // The exit status of a signal is no failure.
 	startSourceHost(server)
-	require.Contains(t, fetchDocument[harness.Job](f, harness.ExitPaused, "job", "resume", job.ID).Reason, "is not shared")
+	require.Contains(t, f.RunJobCommand(harness.ExitPaused, "job", "resume", job.ID).Reason, "is not shared")
 }

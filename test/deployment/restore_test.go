@@ -14,11 +14,11 @@ import (
 
 // replaceState replaces the coordinator's directory and the work store in target by copies of those in origin.
 func (f *fixture) replaceState(origin, target string) {
-	require.NoError(f.t, os.MkdirAll(target, 0o700))
+	require.NoError(f.T, os.MkdirAll(target, 0o700))
 	for _, name := range []string{"state", "work"} {
-		require.NoError(f.t, os.RemoveAll(filepath.Join(target, name)))
-		output, err := exec.CommandContext(f.ctx, "cp", "-a", filepath.Join(origin, name), target).CombinedOutput()
-		require.NoError(f.t, err, "%s", output)
+		require.NoError(f.T, os.RemoveAll(filepath.Join(target, name)))
+		output, err := exec.CommandContext(f.Ctx, "cp", "-a", filepath.Join(origin, name), target).CombinedOutput()
+		require.NoError(f.T, err, "%s", output)
 	}
 }
 
@@ -38,13 +38,13 @@ func TestJobThatIsRestoredAfterItsEndDeliversChangesUnderItsOwnCap(t *testing.T)
 		f.waitForIdleHosts(3)
 	}
 	job := f.runCopy(0, "--max-cost", "5", "--detach")
-	f.waitForDelivery(job, 0.1)
-	require.Equal(t, "paused", fetchDocument[harness.Job](f, 0, "job", "pause", job.ID).State)
-	restartCoordinator(f.root, f.joinPath("backup"))
+	f.WaitForDelivery(job.ID, 0.1)
+	require.Equal(t, "paused", f.RunJobCommand(0, "job", "pause", job.ID).State)
+	restartCoordinator(f.Root, f.JoinPath("backup"))
 	f.requireDone(f.runCopy(0, "--max-cost", "5"))
 
-	restartCoordinator(f.joinPath("backup"), f.root)
-	require.Equal(t, "paused", fetchDocument[harness.Job](f, 0, "job", "status", job.ID).State)
+	restartCoordinator(f.JoinPath("backup"), f.Root)
+	require.Equal(t, "paused", f.GetJob(job.ID).State)
 	f.writeFile("source/added", "added after the restore")
 	restored := f.runCopy(0, "--max-cost", "5")
 	require.Equal(t, job.ID, restored.ID)

@@ -15,7 +15,7 @@ func TestOnePathNamesAnotherStoreInEachRegion(t *testing.T) {
 	skipUnlessUnshareSucceeds(t, "--mount", "true")
 	f := newFixture(t, 1, harness.ChooseAddresses(1)...)
 	f.writeFile("data/object", "content")
-	path := f.joinPath("data")
+	path := f.JoinPath("data")
 	f.startCoordinator(0, "--bootstrap")
 	f.startHosts("source")
 	privateDirectories := map[string]string{"west": t.TempDir(), "east": t.TempDir()}
@@ -24,7 +24,7 @@ func TestOnePathNamesAnotherStoreInEachRegion(t *testing.T) {
 		f.startMachine(append(wrapper, f.buildHostArguments(region)...)...)
 	}
 	f.waitForIdleHosts(3)
-	fetchDocument[harness.Job](f, 0, "cp", "source="+path, "west="+path, "east="+path, "--max-cost", "1")
+	f.RunJobCommand(0, "cp", "source="+path, "west="+path, "east="+path, "--max-cost", "1")
 	for _, directory := range privateDirectories {
 		require.NoError(t, dataset.CompareTrees(path, directory))
 	}
@@ -34,15 +34,15 @@ func TestLocationsThatOverlapOnASharedStoreFailTheJob(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1, harness.ChooseAddresses(1)...)
 	f.writeFile("source/object", "content")
-	require.NoError(t, os.MkdirAll(f.joinPath("copy/inner"), 0o755))
+	require.NoError(t, os.MkdirAll(f.JoinPath("copy/inner"), 0o755))
 	f.startCoordinator(0, "--bootstrap")
 	f.startHosts("source", "west", "east")
 	for _, eastPath := range []string{"copy", "copy/inner", "source/inner"} {
 		f.waitForIdleHosts(3)
-		job := fetchDocument[harness.Job](f, 1, "cp", "source="+f.joinPath("source"), "west="+f.joinPath("copy"),
-			"east="+f.joinPath(eastPath), "--max-cost", "1")
+		job := f.RunJobCommand(1, "cp", "source="+f.JoinPath("source"), "west="+f.JoinPath("copy"),
+			"east="+f.JoinPath(eastPath), "--max-cost", "1")
 		require.Contains(t, job.Reason, "their hosts mount one store", eastPath)
-		require.NoFileExists(t, f.joinPath(eastPath+"/object"))
+		require.NoFileExists(t, f.JoinPath(eastPath+"/object"))
 	}
-	require.NoDirExists(t, f.joinPath("source/inner"), "the source was written to")
+	require.NoDirExists(t, f.JoinPath("source/inner"), "the source was written to")
 }

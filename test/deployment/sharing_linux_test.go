@@ -26,7 +26,7 @@ func TestJobPausesWhenOneHostHasItsOwnCopyOfAStore(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t, 0.02, harness.ChooseAddresses(1)...)
 			f.generateSource(20 * units.MB)
-			require.NoError(t, os.MkdirAll(f.joinPath(directory), 0o755))
+			require.NoError(t, os.MkdirAll(f.JoinPath(directory), 0o755))
 			privateDirectory := t.TempDir()
 			f.startCoordinator(0, "--bootstrap")
 			f.startHosts("source", "source", "relay", "relay", "relay", "west", "east", "east")
@@ -37,11 +37,11 @@ func TestJobPausesWhenOneHostHasItsOwnCopyOfAStore(t *testing.T) {
 			}
 			// The host that joins last is not chosen for the listing.
 			f.waitForIdleHosts(9)
-			misconfigured := f.startHostWithMount(region, privateDirectory, f.joinPath(directory))
+			misconfigured := f.startHostWithMount(region, privateDirectory, f.JoinPath(directory))
 			f.waitForIdleHosts(10)
 
 			job := f.runCopy(4, "--max-cost", "1")
-			require.Contains(t, job.Reason, f.joinPath(directory)+`" is not shared`)
+			require.Contains(t, job.Reason, f.JoinPath(directory)+`" is not shared`)
 			entries, err := os.ReadDir(privateDirectory)
 			require.NoError(t, err)
 			for _, entry := range entries {
@@ -60,10 +60,10 @@ func TestJobPausesWhenTheCoordinatorHasItsOwnWorkStore(t *testing.T) {
 	skipUnlessUnshareSucceeds(t, "--mount", "true")
 	f := newFixture(t, 0.02, harness.ChooseAddresses(1)...)
 	f.generateSource(units.MB)
-	require.NoError(t, os.MkdirAll(f.joinPath("work"), 0o755))
+	require.NoError(t, os.MkdirAll(f.JoinPath("work"), 0o755))
 	f.startCoordinator(0, "--bootstrap")
 	f.startHosts("west", "east")
-	misconfigured := f.startHostWithMount("source", t.TempDir(), f.joinPath("work"))
+	misconfigured := f.startHostWithMount("source", t.TempDir(), f.JoinPath("work"))
 	f.waitForIdleHosts(3)
 	job := f.runCopy(4, "--max-cost", "1", "--retry-for", "3s")
 	require.Contains(t, job.Reason, "does not find the coordinators' files")

@@ -19,11 +19,11 @@ func TestSourceIsASingleFile(t *testing.T) {
 	f.startHosts("source", "west")
 	f.waitForIdleHosts(2)
 
-	fetchDocument[harness.Job](f, 0, "cp", "source="+sourcePath, "west="+f.joinPath("west"), "--max-cost", "1")
-	content, err := os.ReadFile(f.joinPath("west/object"))
+	f.RunJobCommand(0, "cp", "source="+sourcePath, "west="+f.JoinPath("west"), "--max-cost", "1")
+	content, err := os.ReadFile(f.JoinPath("west/object"))
 	require.NoError(t, err)
 	require.Equal(t, "content", string(content))
-	require.NoFileExists(t, f.joinPath("west/sibling"))
+	require.NoFileExists(t, f.JoinPath("west/sibling"))
 }
 
 func TestSourceIsAFileThatOnlyTheGatewaysSee(t *testing.T) {
@@ -32,17 +32,17 @@ func TestSourceIsAFileThatOnlyTheGatewaysSee(t *testing.T) {
 	f.startCoordinator(0, "--bootstrap")
 	f.startHosts("west")
 	f.waitForIdleHosts(1)
-	job := fetchDocument[harness.Job](f, 0,
-		"cp", "source="+f.joinPath("source/object"), "west="+f.joinPath("west"), "--max-cost", "1", "--detach")
+	job := f.RunJobCommand(0,
+		"cp", "source="+f.JoinPath("source/object"), "west="+f.JoinPath("west"), "--max-cost", "1", "--detach")
 	f.writeFile("source/object", "content")
 	f.writeFile("source/sibling", "other content")
 	f.startHosts("source")
 
-	fetchDocument[harness.Job](f, 0, "job", "wait", job.ID)
-	content, err := os.ReadFile(f.joinPath("west/object"))
+	f.RunJobCommand(0, "job", "wait", job.ID)
+	content, err := os.ReadFile(f.JoinPath("west/object"))
 	require.NoError(t, err)
 	require.Equal(t, "content", string(content))
-	require.NoFileExists(t, f.joinPath("west/sibling"))
+	require.NoFileExists(t, f.JoinPath("west/sibling"))
 }
 
 func TestSourceIsAnObjectThatOnlyTheGatewaysMayRead(t *testing.T) {
@@ -50,25 +50,25 @@ func TestSourceIsAnObjectThatOnlyTheGatewaysMayRead(t *testing.T) {
 	bucketserver.SkipWithoutRclone(t)
 	f := newFixture(t, 1, harness.ChooseAddresses(1)...)
 	server := bucketserver.StartForTest(t, "s3", "source")
-	require.NoError(t, server.CreateBucket(f.ctx, "data"))
+	require.NoError(t, server.CreateBucket(f.Ctx, "data"))
 	f.writeFile("upload/object", "content")
 	f.writeFile("upload/object-sibling", "other content")
 	f.startCoordinator(0, "--bootstrap", "--config", f.writeFile("remotes.conf", server.FormatRemoteSection("lab")))
 	f.startHosts("source", "west")
 	f.waitForIdleHosts(2)
 	section := "[lab]\ntype = s3\ncluster_credentials = true\nendpoint = http://" + server.Address
-	f.cli.Flags = []string{
-		"--credentials", f.joinPath("keys/client.pem"), "--server", f.addresses[0],
+	f.CLI.Flags = []string{
+		"--credentials", f.JoinPath("keys/client.pem"), "--server", f.addresses[0],
 		"--config", f.writeFile("client.conf", section),
 	}
-	fetchDocument[harness.Job](f, 0, "cp", "west="+f.joinPath("upload"), "source=lab:data/run", "--max-cost", "1")
+	f.RunJobCommand(0, "cp", "west="+f.JoinPath("upload"), "source=lab:data/run", "--max-cost", "1")
 
-	arguments := []string{"cp", "source=lab:data/run/object", "west=" + f.joinPath("west"), "--max-cost", "1"}
-	require.Contains(t, fetchDocument[harness.Job](f, 2, append(arguments, "--exclude", "*.tmp")...).Reason, "one object")
-	require.EqualValues(t, 1, fetchDocument[harness.Job](f, 0, append(arguments, "--dry-run")...).ObjectsTotal)
-	fetchDocument[harness.Job](f, 0, arguments...)
-	content, err := os.ReadFile(f.joinPath("west/object"))
+	arguments := []string{"cp", "source=lab:data/run/object", "west=" + f.JoinPath("west"), "--max-cost", "1"}
+	require.Contains(t, f.RunJobCommand(2, append(arguments, "--exclude", "*.tmp")...).Reason, "one object")
+	require.EqualValues(t, 1, f.RunJobCommand(0, append(arguments, "--dry-run")...).ObjectsTotal)
+	f.RunJobCommand(0, arguments...)
+	content, err := os.ReadFile(f.JoinPath("west/object"))
 	require.NoError(t, err)
 	require.Equal(t, "content", string(content))
-	require.NoFileExists(t, f.joinPath("west/object-sibling"))
+	require.NoFileExists(t, f.JoinPath("west/object-sibling"))
 }

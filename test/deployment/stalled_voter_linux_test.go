@@ -32,12 +32,12 @@ func TestFollowerWithAStalledDiskLosesItsVote(t *testing.T) {
 	}
 	tracer := f.startMachine("strace", "-f", "-o", os.DevNull, "-p", fmt.Sprint(stalled.Process.Pid),
 		"-e", "trace=fdatasync", "-e", "inject=fdatasync:delay_enter=600s")
-	f.waitUntil("strace has attached", func() bool { return hasLogged(tracer, "attached") })
-	fetchDocument[any](f, 0, "cluster", "page", "--rotate-token")
-	f.waitUntil("the leader evicts the follower", func() bool { return hasLogged(coordinators[leaderIndex], "evicting") })
-	fetchDocument[any](f, 0, "cluster", "page", "--rotate-token")
+	f.WaitUntil("strace has attached", func() bool { return hasLogged(tracer, "attached") })
+	f.RunJSONCommand(0, "cluster", "page", "--rotate-token")
+	f.WaitUntil("the leader evicts the follower", func() bool { return hasLogged(coordinators[leaderIndex], "evicting") })
+	f.RunJSONCommand(0, "cluster", "page", "--rotate-token")
 
 	coordinators[restartedIndex].killAndWait()
 	f.startCoordinator(restartedIndex)
-	fetchDocument[any](f, 0, "cluster", "page", "--rotate-token")
+	f.RunJSONCommand(0, "cluster", "page", "--rotate-token")
 }

@@ -22,7 +22,7 @@ func TestWatchServiceContinuesOnAnotherMachine(t *testing.T) {
 	path := f.writeFile("delivery.toml", fmt.Sprintf(`source = "source=%s"
 max_cost = 5
 publish_last = ["done"]
-partners.ghent = {destination = "west=%s", filter = ["+ **"]}`, f.joinPath("source"), f.joinPath("west")))
+partners.ghent = {destination = "west=%s", filter = ["+ **"]}`, f.JoinPath("source"), f.JoinPath("west")))
 	service := readUnit(t, "hopcopy-watch.service")
 	commandLine := regexp.MustCompile(`ExecStart=(.*)`).FindStringSubmatch(service)[1]
 	for runCount := 1; runCount <= 2; runCount++ {
@@ -31,11 +31,11 @@ partners.ghent = {destination = "west=%s", filter = ["+ **"]}`, f.joinPath("sour
 			"env",
 			"HOME=" + t.TempDir(),
 			"HOPCOPY_SERVER=" + f.addresses[0],
-			"HOPCOPY_CREDENTIALS=" + f.joinPath("keys/client.pem"),
+			"HOPCOPY_CREDENTIALS=" + f.JoinPath("keys/client.pem"),
 		}, strings.Fields(strings.Replace(commandLine, "/etc/hopcopy/delivery.toml", path, 1))...)...)
 		var jobs []harness.Job
-		f.waitUntil("the run's job has stopped", func() bool {
-			jobs = fetchDocument[harness.JobList](f, 0, "job", "list").Jobs
+		f.WaitUntil("the run's job has stopped", func() bool {
+			jobs = f.ListJobs()
 			return len(jobs) >= runCount && jobs[runCount-1].HasStopped()
 		})
 		watch.sendSignal(syscall.SIGTERM)
@@ -43,7 +43,7 @@ partners.ghent = {destination = "west=%s", filter = ["+ **"]}`, f.joinPath("sour
 		require.Len(t, jobs, runCount)
 		require.Equal(t, "done", jobs[runCount-1].State)
 		require.EqualValues(t, 1, jobs[runCount-1].ObjectsTotal)
-		require.FileExists(t, f.joinPath(fmt.Sprintf("west/run%d/done", runCount)))
+		require.FileExists(t, f.JoinPath(fmt.Sprintf("west/run%d/done", runCount)))
 	}
 
 	t.Run("systemd accepts the unit", func(t *testing.T) {

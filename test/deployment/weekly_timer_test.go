@@ -28,13 +28,13 @@ func TestWeeklyServiceCopiesUnderTheClustersBudget(t *testing.T) {
 	f.generateSource(units.MB)
 	service := readUnit(t, "hopcopy-weekly.service")
 	commandLine := regexp.MustCompile(`ExecStart=(.*)`).FindStringSubmatch(service)[1]
-	command := exec.CommandContext(f.ctx, "sh", "-c", commandLine)
+	command := exec.CommandContext(f.Ctx, "sh", "-c", commandLine)
 	command.Env = append(os.Environ(),
-		"HOPCOPY_SERVER="+f.addresses[0], "HOPCOPY_CREDENTIALS="+f.joinPath("keys/client.pem"), "MAX_COST=5",
-		"SOURCE=source="+f.joinPath("source"), "DESTINATIONS=west="+f.joinPath("west")+" east="+f.joinPath("east"))
+		"HOPCOPY_SERVER="+f.addresses[0], "HOPCOPY_CREDENTIALS="+f.JoinPath("keys/client.pem"), "MAX_COST=5",
+		"SOURCE=source="+f.JoinPath("source"), "DESTINATIONS=west="+f.JoinPath("west")+" east="+f.JoinPath("east"))
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	jobs := fetchDocument[harness.JobList](f, 0, "job", "list", "--label", "schedule=weekly").Jobs
+	jobs := f.ListJobs("--label", "schedule=weekly")
 	require.Len(t, jobs, 1)
 	require.EqualValues(t, 2, f.requireDone(jobs[0]).MaxCostUSD)
 

@@ -15,8 +15,8 @@ func TestCopyWithoutAReceiptIsAdoptedOnlyWithEqualMetadata(t *testing.T) {
 		"equal": {"consent": "withdrawn"}, "other": {"consent": "granted"}, "missing": nil,
 		"extra": {"consent": "withdrawn", "sample": "B7"}, "rclone": {"consent": "withdrawn", "mtime": "1700000000"},
 	} {
-		require.NoError(t, source.direct.PutObject(f.ctx, "run/"+key, content, map[string]string{"consent": "withdrawn"}))
-		require.NoError(t, b.direct.PutObject(f.ctx, "copy/"+key, content, metadata))
+		require.NoError(t, source.direct.PutObject(f.Ctx, "run/"+key, content, map[string]string{"consent": "withdrawn"}))
+		require.NoError(t, b.direct.PutObject(f.Ctx, "copy/"+key, content, metadata))
 	}
 	job := f.copyLocations(1, source.formatLocation("run"), b.formatLocation("copy"))
 	require.Equal(t, map[string]string{
@@ -33,7 +33,7 @@ func TestCopyWhoseMetadataWasEditedIsKept(t *testing.T) {
 	source, b := f.startProxiedBucket("s3"), f.startProxiedBucket("az")
 	content := []byte("content")
 	for _, key := range []string{"edited", "rewritten"} {
-		require.NoError(t, source.direct.PutObject(f.ctx, "run/"+key, content, map[string]string{"sample": "B7"}))
+		require.NoError(t, source.direct.PutObject(f.Ctx, "run/"+key, content, map[string]string{"sample": "B7"}))
 	}
 	requireStatuses := func(expectedExitCode int, expected map[string]string, flags ...string) {
 		job := f.copyLocations(expectedExitCode, append(flags, source.formatLocation("run"), b.formatLocation("copy"))...)
@@ -42,9 +42,9 @@ func TestCopyWhoseMetadataWasEditedIsKept(t *testing.T) {
 	requireStatuses(0, map[string]string{"edited": "copied", "rewritten": "copied"})
 	require.NoError(
 		t,
-		b.direct.PutObject(f.ctx, "copy/edited", content, map[string]string{"sample": "B7", "qc": "passed"}),
+		b.direct.PutObject(f.Ctx, "copy/edited", content, map[string]string{"sample": "B7", "qc": "passed"}),
 	)
-	require.NoError(t, b.direct.PutObject(f.ctx, "copy/rewritten", content, map[string]string{"sample": "B7"}))
+	require.NoError(t, b.direct.PutObject(f.Ctx, "copy/rewritten", content, map[string]string{"sample": "B7"}))
 	requireStatuses(1, map[string]string{"edited": "failed", "rewritten": "adopted"})
 	requireStatuses(0, map[string]string{"edited": "copied", "rewritten": "unchanged"}, "--existing", "replace")
 }
@@ -64,7 +64,7 @@ func TestCopyOfAFileWhoseMetadataWasEditedIsKept(t *testing.T) {
 		if key == "rewritten" {
 			metadata = nil
 		}
-		require.NoError(t, b.direct.PutObject(f.ctx, "copy/"+key, []byte(key), metadata))
+		require.NoError(t, b.direct.PutObject(f.Ctx, "copy/"+key, []byte(key), metadata))
 	}
 	f.writeSourceFile("changed", []byte("new content"))
 	f.writeSourceFile("rewritten", []byte("new content"))

@@ -15,7 +15,7 @@ import (
 
 func TestDeletionKeepsAnAdoptedFileOfAnotherProgram(t *testing.T) {
 	f := newFixture(t)
-	f.startCluster()
+	f.StartCluster()
 	f.writeSourceKeys("kept", "reference", "touched")
 	content, err := os.ReadFile(filepath.Join(f.source, "reference"))
 	require.NoError(t, err)
@@ -62,13 +62,13 @@ func TestDeletionRemovesAdoptedWritesOfAnUnfinishedJob(t *testing.T) {
 				skipWithoutBirthTime(t, remote)
 			}
 			copyAndDelete := func() harness.Job {
-				return fetchDocument[harness.Job](f, 0,
+				return f.RunJobCommand(0,
 					"cp", "aws:source="+f.source, region+"="+url, "--max-cost", "1", "--delete")
 			}
 			f.writeSourceKeys("kept", "left", "read-only", "reference", "written")
 			require.NoError(t, os.Chmod(filepath.Join(f.source, "read-only"), 0o444))
 			f.runRclone("copy", filepath.Join(f.source, "reference"), remote)
-			f.startCluster()
+			f.StartCluster()
 			jobID := copyAndDelete().ID
 			metadata := remote + "/.hopcopy/"
 			f.runRclone("copyto", metadata+"deliveries/"+jobID+"/delivery.json", metadata+"unfinished/"+jobID)
@@ -98,7 +98,7 @@ func TestDeletionRemovesAdoptedWritesOfAnUnfinishedJob(t *testing.T) {
 
 func TestConsumedDirectoryIsNotDeliveredAgainAfterAnAbsence(t *testing.T) {
 	f := newFixture(t)
-	f.startCluster()
+	f.StartCluster()
 	f.writeSourceKeys("kept", "run/Done", "run/edited", "run/reads")
 	flags := []string{"--max-cost", "1", "--deliver-once", "--publish-last", "Done"}
 	f.runCopy(0, flags...)
@@ -119,7 +119,7 @@ func TestConsumedDirectoryIsNotDeliveredAgainAfterAnAbsence(t *testing.T) {
 	require.NoFileExists(t, filepath.Join(f.destinations[0], "run/reads"))
 	require.FileExists(t, filepath.Join(f.destinations[0], "run/edited"))
 	require.FileExists(t, filepath.Join(f.destinations[1], "run/reads"), "this copy was deleted, not consumed")
-	require.True(t, fetchDocument[verification](f, 0, "verify", f.destinations[0]).Complete)
+	require.True(t, harness.RequireDocument[verification](f, 0, "verify", f.destinations[0]).Complete)
 }
 
 func TestDeletionReportsAKeptAdoptedCopyInEachJob(t *testing.T) {

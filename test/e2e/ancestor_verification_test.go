@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/test/bucketserver"
+	"github.com/hopcopy/hopcopy/test/harness"
 )
 
 func TestVerificationOfANestedRootAcceptsOnlyTheNewestWriteAboveIt(t *testing.T) {
@@ -18,8 +19,8 @@ func TestVerificationOfANestedRootAcceptsOnlyTheNewestWriteAboveIt(t *testing.T)
 	for _, content := range []string{"second", "third version"} {
 		f.writeSourceFile("run/key", []byte(content))
 		f.copyLocations(0, f.formatRootPair("")...)
-		fetchDocument[verification](f, 0, "verify", f.destinations[0])
-		verified := fetchDocument[verification](f, 0, "verify", nestedRoot)
+		harness.RequireDocument[verification](f, 0, "verify", f.destinations[0])
+		verified := harness.RequireDocument[verification](f, 0, "verify", nestedRoot)
 		require.EqualValues(t, 1, verified.ObjectsVerified)
 		require.EqualValues(t, len(content), verified.BytesVerified)
 	}
@@ -32,13 +33,13 @@ func TestVerificationOfANestedRootAcceptsOnlyTheNewestWriteAboveIt(t *testing.T)
 		f.editCopy("run/key", content)
 		require.NoError(t, os.Chtimes(path, info.ModTime(), info.ModTime()))
 		require.Equal(t, []objectStatus{{Key: "key", Status: "altered"}},
-			fetchDocument[verification](f, 1, "verify", nestedRoot).Problems)
+			harness.RequireDocument[verification](f, 1, "verify", nestedRoot).Problems)
 	}
 }
 
 func TestVerificationOfANestedRootAcceptsOnlyALaterDeletionAboveIt(t *testing.T) {
 	f := newFixture(t)
-	f.startCluster()
+	f.StartCluster()
 	nestedRoot := filepath.Join(f.destinations[0], "run")
 	f.writeSourceKeys("run/kept", "run/key")
 	f.copyLocations(0, f.formatRootPair("run")...)
@@ -46,8 +47,8 @@ func TestVerificationOfANestedRootAcceptsOnlyALaterDeletionAboveIt(t *testing.T)
 	f.copyLocations(0, f.formatRootPair("")...)
 	require.NoError(t, os.Remove(filepath.Join(f.source, "run/key")))
 	f.copyLocations(0, append(f.formatRootPair(""), "--delete")...)
-	fetchDocument[verification](f, 0, "verify", f.destinations[0])
-	require.EqualValues(t, 1, fetchDocument[verification](f, 0, "verify", nestedRoot).ObjectsVerified)
+	harness.RequireDocument[verification](f, 0, "verify", f.destinations[0])
+	require.EqualValues(t, 1, harness.RequireDocument[verification](f, 0, "verify", nestedRoot).ObjectsVerified)
 
 	// The deletion does not explain the loss of a later delivery to either root.
 	for _, prefix := range []string{"", "run"} {
@@ -55,11 +56,11 @@ func TestVerificationOfANestedRootAcceptsOnlyALaterDeletionAboveIt(t *testing.T)
 		f.copyLocations(0, f.formatRootPair(prefix)...)
 		require.NoError(t, os.Remove(filepath.Join(nestedRoot, "key")))
 		require.Equal(t, []objectStatus{{Key: "key", Status: "missing"}},
-			fetchDocument[verification](f, 1, "verify", nestedRoot).Problems)
+			harness.RequireDocument[verification](f, 1, "verify", nestedRoot).Problems)
 		require.NoError(t, os.Remove(filepath.Join(f.source, "run/key")))
 		f.copyLocations(0, f.formatRootPair("")...)
 	}
-	fetchDocument[verification](f, 1, "verify", nestedRoot)
+	harness.RequireDocument[verification](f, 1, "verify", nestedRoot)
 }
 
 func TestVerificationOfANestedRootInABucketFollowsTheJobsAboveIt(t *testing.T) {
@@ -78,31 +79,31 @@ func TestVerificationOfANestedRootInABucketFollowsTheJobsAboveIt(t *testing.T) {
 			copyRoot()
 			require.NoError(t, os.Remove(filepath.Join(f.source, "nested/deleted")))
 			copyRoot("--delete")
-			require.EqualValues(t, 1, fetchDocument[verification](f, 0, "verify", nestedRoot).ObjectsVerified)
+			require.EqualValues(t, 1, harness.RequireDocument[verification](f, 0, "verify", nestedRoot).ObjectsVerified)
 
 			bucket.putObjects(map[string][]byte{"nested/updated": []byte("edited")})
 			require.Equal(t, []objectStatus{{Key: "updated", Status: "altered"}},
-				fetchDocument[verification](f, 1, "verify", nestedRoot).Problems)
+				harness.RequireDocument[verification](f, 1, "verify", nestedRoot).Problems)
 		})
 	}
 }
 
 func TestVerificationOfAnEditedCopyOfARemovedKeyGivesAdviceThatHelps(t *testing.T) {
 	f := newFixture(t)
-	f.startCluster()
+	f.StartCluster()
 	f.writeSourceKeys("kept", "removed")
 	f.copyLocations(0, f.formatRootPair("")...)
 	f.editCopy("removed", "partner's edit")
 	require.NoError(t, os.Remove(filepath.Join(f.source, "removed")))
 	f.copyLocations(0, append(f.formatRootPair(""), "--delete", "--existing", "replace")...)
-	verified := fetchDocument[verification](f, 1, "verify", f.destinations[0])
+	verified := harness.RequireDocument[verification](f, 1, "verify", f.destinations[0])
 	require.Equal(t, []objectStatus{{Key: "removed", Status: "altered"}}, verified.Problems)
 	require.EqualValues(t, 1, verified.ObjectsVerified)
-	advice := f.cli.RunCommand(f.ctx, "verify", f.destinations[0]).Stderr
+	advice := f.RunCommand("verify", f.destinations[0]).Stderr
 	require.Contains(t, advice, "move them out of the destination and run cp")
 	require.NotContains(t, advice, "--existing replace")
 
 	require.NoError(t, os.Remove(filepath.Join(f.destinations[0], "removed")))
 	f.copyLocations(0, f.formatRootPair("")...)
-	fetchDocument[verification](f, 0, "verify", f.destinations[0])
+	harness.RequireDocument[verification](f, 0, "verify", f.destinations[0])
 }

@@ -13,15 +13,15 @@ import (
 func newProxiedSourceFixture(t *testing.T, objects map[string][]byte) (*fixture, *bucketserver.Proxy) {
 	f := newFixture(t)
 	server := bucketserver.StartForTest(t, "s3", "source")
-	require.NoError(t, server.CreateBucket(f.ctx, "data"))
-	source, err := server.OpenBucket(f.ctx, "data")
+	require.NoError(t, server.CreateBucket(f.Ctx, "data"))
+	source, err := server.OpenBucket(f.Ctx, "data")
 	require.NoError(t, err)
 	for key, content := range objects {
-		require.NoError(t, source.PutObject(f.ctx, "run/"+key, content, nil))
+		require.NoError(t, source.PutObject(f.Ctx, "run/"+key, content, nil))
 	}
 	proxy := server.StartProxy(t)
 	f.source = "s3://data/run"
-	f.cli.Environment = proxy.ListEnvironment()
+	f.CLI.Environment = proxy.ListEnvironment()
 	return f, proxy
 }
 

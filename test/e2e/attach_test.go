@@ -12,5 +12,5 @@ func TestAttachedCopyCoversTheSourceAtItsOwnStart(t *testing.T) {
 	first, _ := f.startCopy("--max-cost", "1")
 	f.writeSourceKeys("added")
 	f.requireDone(f.runCopy(0, "--max-cost", "1"))
-	f.waitForJob(first, 0)
+	f.WaitForJob(first, 0)
 }

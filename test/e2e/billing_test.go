@@ -48,12 +48,13 @@ func newTieredFixture(t *testing.T) *fixture {
 
 func TestCapTwoPercentAboveTheTieredInvoiceSuffices(t *testing.T) {
 	f := newTieredFixture(t)
-	f.cli.Flags = append(f.cli.Flags, "--scale", "10")
+	f.CLI.Flags = append(f.CLI.Flags, "--scale", "10")
 	f.generateSource(400*units.MB, 20)
 	refused := f.runCopy(harness.ExitRefused, "--max-cost", "0.01")
 	require.Contains(t, refused.Reason, "--relay-provider cheap would need only")
 	planArguments := harness.FormatPlanArguments(newEndpointMesh().Names, refused.BytesTotal, 0)
-	bare := fetchDocument[harness.Plan](f, harness.ExitRefused, append(planArguments, "--reserve=0", "--max-cost=0")...)
+	bare := harness.RequireDocument[harness.Plan](f, harness.ExitRefused, append(planArguments, "--reserve=0",
+		"--max-cost=0")...)
 	job := f.runCopy(0, "--max-cost", harness.FormatNumber(1.02*bare.MinCostUSD))
 	f.requireDone(job)
 	invoice := f.getInvoice(job)
@@ -70,13 +71,13 @@ func TestBillStaysWithinTheCapWhenAnHourlyRelayDies(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			f := newTieredFixture(t)
 			f.generateSource(60*units.MB, 20)
-			f.startCluster()
+			f.StartCluster()
 			minCost := f.runCopy(harness.ExitRefused, "--max-cost", "0.002", "--relay-provider", "cheap").RequiredCostUSD
 			maxCost := minCost * (1 + 0.1*rand.New(rand.NewPCG(uint64(seed), 1)).Float64())
 			job := f.runCopy(0, "--max-cost", harness.FormatNumber(maxCost), "--relay-provider", "cheap", "--detach")
 			waitForJob := func(condition func(harness.Job) bool) {
-				f.waitUntil("the job progresses", func() bool {
-					job = fetchDocument[harness.Job](f, 0, "job", "status", job.ID)
+				f.WaitUntil("the job progresses", func() bool {
+					job = f.GetJob(job.ID)
 					return job.HasStopped() || condition(job)
 				})
 			}

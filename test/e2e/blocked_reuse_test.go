@@ -12,7 +12,7 @@ func TestLargeFileTakesANameThatItsJobDeletes(t *testing.T) {
 	f := newFixture(t)
 	f.destinations = f.destinations[:1]
 	content := generateBytes(2 << 20)
-	f.startCluster()
+	f.StartCluster()
 	for _, key := range []string{"sample", "sample/reads.bam", "sample"} {
 		require.NoError(t, os.RemoveAll(filepath.Join(f.source, "sample")))
 		f.writeSourceFile(key, content)

@@ -23,27 +23,27 @@ func TestJobThatIsPausedAndCanceledDuringBootLeavesNoOwnerRecord(t *testing.T) {
 	header, rows, _ := strings.Cut(string(content), "\n")
 	rows = strings.Replace(strings.ReplaceAll(rows, "\n", ",0\n"), ",0\n", ",300\n", 1) // The first row is sourceRegion.
 	require.NoError(t, os.WriteFile(regionsPath, []byte(header+",vm_boot_seconds\n"+rows), 0o644))
-	f.cli.Flags = []string{"--profile", profileDirectory}
+	f.CLI.Flags = []string{"--profile", profileDirectory}
 	f.writeSourceKeys("key")
 	for _, destination := range f.destinations { // A listing claims no empty destination.
 		require.NoError(t, os.Mkdir(destination, 0o755))
 		require.NoError(t, os.WriteFile(filepath.Join(destination, "other"), nil, 0o644))
 	}
-	f.startCluster()
+	f.StartCluster()
 
 	job := f.runCopy(0, "--max-cost", "1", "--detach")
 	for _, region := range destinationRegions {
-		f.waitUntil("a gateway reports from "+region, func() bool {
-			return slices.ContainsFunc(f.listNodes(), func(node harness.Node) bool {
+		f.WaitUntil("a gateway reports from "+region, func() bool {
+			return slices.ContainsFunc(f.GetStatus().Nodes, func(node harness.Node) bool {
 				return node.Role == "gateway" && node.Region == region && node.BytesSent > 0
 			})
 		})
 	}
 	time.Sleep(2 * time.Second) // The gateways receive their topology.
-	f.cli.RunCommand(f.ctx, "job", "pause", job.ID)
-	fetchDocument[harness.Job](f, harness.ExitPaused, "job", "wait", job.ID)
-	f.cli.RunCommand(f.ctx, "job", "cancel", job.ID)
-	require.Equal(t, "canceled", fetchDocument[harness.Job](f, 1, "job", "wait", job.ID).State)
+	f.RunCommand("job", "pause", job.ID)
+	f.RunJobCommand(harness.ExitPaused, "job", "wait", job.ID)
+	f.RunCommand("job", "cancel", job.ID)
+	require.Equal(t, "canceled", f.RunJobCommand(1, "job", "wait", job.ID).State)
 	for _, destination := range f.destinations {
 		require.NoFileExists(t, filepath.Join(destination, ".hopcopy/owner.json"))
 	}

@@ -29,16 +29,16 @@ func TestJobDoesNotUseTheAccountOfARunningCluster(t *testing.T) {
 	intended := f.startProxiedBucket("az")
 	other := f.startProxiedBucket("az")
 	f.writeRemotes(intended.FormatRemoteSection("partner"))
-	f.startCluster()
-	clusterEnvironment := f.cli.Environment
-	f.cli.Environment = slices.Concat(clusterEnvironment, intended.ListEnvironment())
+	f.StartCluster()
+	clusterEnvironment := f.CLI.Environment
+	f.CLI.Environment = slices.Concat(clusterEnvironment, intended.ListEnvironment())
 	job := f.copyLocations(harness.ExitPaused, sourceRegion+"="+f.source, intended.formatLocation("copy"))
 	require.Contains(t, job.Reason, intended.Address)
 
-	f.cli.Environment = clusterEnvironment
+	f.CLI.Environment = clusterEnvironment
 	f.copyLocations(0, sourceRegion+"="+f.source, "partner:data/named")
 	intended.requireObjects("named", map[string][]byte{"key": []byte("content")})
-	versions, err := other.direct.ListVersions(f.ctx)
+	versions, err := other.direct.ListVersions(f.Ctx)
 	require.NoError(t, err)
 	require.Empty(t, versions)
 }
@@ -51,7 +51,7 @@ func TestTokenInAURLIsRejectedAndNotPrinted(t *testing.T) {
 		{"cp", sourceRegion + "=" + f.source, url, "--max-cost", "1", "--json"},
 		{"verify", url},
 	} {
-		result := f.cli.RunCommand(f.ctx, arguments...)
+		result := f.RunCommand(arguments...)
 		require.Equal(t, 2, result.ExitCode, result.Stderr)
 		require.NotContains(t, result.Stdout+result.Stderr, "SECRET")
 		require.Contains(t, result.Stdout+result.Stderr, "AZURE_STORAGE_SAS_TOKEN")
@@ -62,7 +62,7 @@ func TestBucketOutageIsNotInvalidInput(t *testing.T) {
 	f := newFixture(t)
 	source := f.startProxiedBucket("s3")
 	source.SetHandler(func(e *bucketserver.Exchange) { e.Status = http.StatusServiceUnavailable })
-	result := f.cli.RunCommand(f.ctx, "cp", source.formatLocation("run"), "gcp:west="+f.destinations[0], "--max-cost", "1")
+	result := f.RunCommand("cp", source.formatLocation("run"), "gcp:west="+f.destinations[0], "--max-cost", "1")
 	require.Equal(t, 1, result.ExitCode, result.Stderr)
 	require.Contains(t, result.Stderr, "temporarily")
 }
@@ -85,7 +85,7 @@ func TestReadOutagePausesTheJobWithItsCause(t *testing.T) {
 // waitForNextSecond lets a later write get another modification time.
 func (f *fixture) waitForNextSecond() {
 	startSecond := time.Now().Unix()
-	f.waitUntil("the next second starts", func() bool { return time.Now().Add(-pollInterval).Unix() > startSecond })
+	f.WaitUntil("the next second starts", func() bool { return time.Now().Add(-f.PollInterval).Unix() > startSecond })
 }
 
 var etagPattern = regexp.MustCompile(`<ETag>.*?</ETag>`)
@@ -107,7 +107,7 @@ func TestEditOfTheSameSizeIsCopiedWithoutAUsableETag(t *testing.T) {
 				// The second object shows that the ETags are no MD5s.
 				source.putObjects(map[string][]byte{"key": []byte(content), "second": []byte(content)})
 				f.waitForNextSecond()
-				job := fetchDocument[map[string]any](f, 0,
+				job := harness.RequireDocument[map[string]any](f, 0,
 					"cp", "--json", "--max-cost", "1", source.formatLocation("run"), "gcp:west="+f.destinations[0])
 				copied, err := os.ReadFile(filepath.Join(f.destinations[0], "key"))
 				require.NoError(t, err)
@@ -132,9 +132,9 @@ func TestChangeOfOnlyTheMetadataIsCopied(t *testing.T) {
 			writtenConsents = append(writtenConsents, e.Request.Header.Get("X-Ms-Meta-Consent"))
 		}
 	})
-	f.startCluster()
+	f.StartCluster()
 	for _, consent := range []string{"given", "withdrawn", "withdrawn"} {
-		require.NoError(t, source.direct.PutObject(f.ctx, "run/key", []byte("content"),
+		require.NoError(t, source.direct.PutObject(f.Ctx, "run/key", []byte("content"),
 			map[string]string{"consent": consent}))
 		f.waitForNextSecond()
 		f.copyLocations(0, source.formatLocation("run"), destination.formatLocation("copy"))
@@ -187,7 +187,7 @@ func TestBucketThatListsInDirectoryOrderIsCopied(t *testing.T) {
 		require.EqualValues(t, len(objects), job.ObjectsTotal)
 		b.requireObjects("copy", objects)
 	}
-	fetchDocument[map[string]any](f, 0, "verify", "--json", "s3://data/copy")
+	harness.RequireDocument[map[string]any](f, 0, "verify", "--json", "s3://data/copy")
 }
 
 func TestRetrievalFeeIsQuotedAndSpent(t *testing.T) {
@@ -202,7 +202,7 @@ func TestRetrievalFeeIsQuotedAndSpent(t *testing.T) {
 	}
 	destination := f.startProxiedBucket("az")
 	copyTo := func(prefix string) costs {
-		return fetchDocument[costs](f, 0,
+		return harness.RequireDocument[costs](f, 0,
 			"cp", "--json", "--max-cost", "1", source.formatLocation("run"), destination.formatLocation(prefix))
 	}
 	standard := copyTo("standard")
@@ -239,11 +239,11 @@ func TestCanceledJobPaysForTheSoftDeleteOfItsPartsWithinItsCap(t *testing.T) {
 				}
 			})
 			f.writeSourceFile("large", make([]byte, 2*(8<<20)))
-			f.startCluster()
+			f.StartCluster()
 			job := f.copyLocations(0, sourceRegion+"="+f.source, destination.formatLocation("run"),
 				"--detach", "--max-cost", harness.FormatNumber(maxCostUSD))
-			f.waitUntil("both parts are staged", isStaged.Load)
-			job = fetchDocument[harness.Job](f, 0, "job", "cancel", job.ID)
+			f.WaitUntil("both parts are staged", isStaged.Load)
+			job = f.RunJobCommand(0, "job", "cancel", job.ID)
 			require.Equal(t, "canceled", job.State)
 			require.LessOrEqual(t, job.SpentUSD, maxCostUSD)
 			if fee := stagedGB * usdPerGBMonth * float64(monthCount); fee < maxCostUSD {
@@ -272,6 +272,6 @@ func TestChecksumListVouchesForTheBytesSent(t *testing.T) {
 	listPath := f.writeSourceFile("SHA256SUMS", fmt.Appendf(nil, "%x  key\n", sha256.Sum256(content)))
 	job := f.copyLocations(1, source.formatLocation("run"), destination.formatLocation("copy"), "--checksums", listPath)
 	require.Contains(t, job.Reason, "different content")
-	_, _, err := destination.direct.OpenObject(f.ctx, "copy/key")
+	_, _, err := destination.direct.OpenObject(f.Ctx, "copy/key")
 	require.True(t, bucketserver.IsObjectAbsent(err), err)
 }

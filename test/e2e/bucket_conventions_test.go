@@ -32,8 +32,8 @@ func TestArchiveTiersOfIntelligentTieringCountAsArchived(t *testing.T) {
 func TestEmptyObjectWithKeysBelowItIsADirectory(t *testing.T) {
 	f := newFixture(t)
 	server := bucketserver.StartForTest(t, "gs", "source")
-	require.NoError(t, server.CreateBucket(f.ctx, "data"))
-	source, err := server.OpenBucket(f.ctx, "data")
+	require.NoError(t, server.CreateBucket(f.Ctx, "data"))
+	source, err := server.OpenBucket(f.Ctx, "data")
 	require.NoError(t, err)
 	contents := map[string]string{
 		"lane1":     "",
@@ -44,9 +44,9 @@ func TestEmptyObjectWithKeysBelowItIsADirectory(t *testing.T) {
 		"lane2-x":   "",
 	}
 	for key, content := range contents {
-		require.NoError(t, source.PutObject(f.ctx, "run/"+key, []byte(content), nil))
+		require.NoError(t, source.PutObject(f.Ctx, "run/"+key, []byte(content), nil))
 	}
-	f.source, f.cli.Environment = "gs://data/run", server.ListEnvironment()
+	f.source, f.CLI.Environment = "gs://data/run", server.ListEnvironment()
 	// A marker whose keys are all excluded must not become a file, which would fail them in the next job.
 	for _, flags := range [][]string{{"--exclude", "b"}, {"--delete"}, {"--delete"}} {
 		require.Equal(t, "done", f.runCopy(0, append(flags, "--max-cost", "1")...).State)
@@ -82,9 +82,9 @@ func TestArchivedObjectIsAdoptedOnlyIfItsProviderShowsThatItIsEqual(t *testing.T
 	bucketserver.SkipWithoutRclone(t)
 	f := newFixture(t)
 	server := bucketserver.StartForTest(t, bucketserver.MinIO, "west")
-	require.NoError(t, server.CreateBucket(f.ctx, "data"))
+	require.NoError(t, server.CreateBucket(f.Ctx, "data"))
 	proxy, archive := server.StartProxy(t), &bucketserver.S3Archive{}
-	f.cli.Environment, f.destinations = server.ListEnvironment(), []string{"s3://data/copy"}
+	f.CLI.Environment, f.destinations = server.ListEnvironment(), []string{"s3://data/copy"}
 	sizes := map[string]int{"whole": 100, "parts": 11 << 20, "other-whole": 100, "other-parts": 11 << 20}
 	for key, size := range sizes {
 		f.writeSourceFile(key, bytes.Repeat([]byte(key[:1]), size))
@@ -95,7 +95,7 @@ func TestArchivedObjectIsAdoptedOnlyIfItsProviderShowsThatItIsEqual(t *testing.T
 		f.writeSourceFile(key, append(bytes.Repeat([]byte(key[:1]), sizes[key]-1), 0))
 	}
 	proxy.SetHandler(archive.HandleExchange)
-	f.cli.Environment = proxy.ListEnvironment()
+	f.CLI.Environment = proxy.ListEnvironment()
 	expected := map[string]string{"whole": "adopted", "parts": "adopted", "other-whole": "failed", "other-parts": "failed"}
 	require.Equal(t, expected, f.getStatuses(f.runCopy(1, "--max-cost", "1"), 0))
 

@@ -34,13 +34,13 @@ type proxiedBucket struct {
 func (f *fixture) startProxiedBucket(scheme string) proxiedBucket {
 	region := map[string]string{"s3": sourceRegion, "gs": "gcp:west", "az": "azure:east"}[scheme]
 	_, regionName, _ := strings.Cut(region, ":")
-	server := bucketserver.StartForTest(f.t, scheme, regionName)
-	require.NoError(f.t, server.CreateBucket(f.ctx, "data"))
-	direct, err := server.OpenBucket(f.ctx, "data")
-	require.NoError(f.t, err)
-	b := proxiedBucket{Proxy: server.StartProxy(f.t), f: f, direct: direct, region: region}
-	f.cli.Flags = []string{"--profile", "testdata/buckets"}
-	f.cli.Environment = append(f.cli.Environment, b.ListEnvironment()...)
+	server := bucketserver.StartForTest(f.T, scheme, regionName)
+	require.NoError(f.T, server.CreateBucket(f.Ctx, "data"))
+	direct, err := server.OpenBucket(f.Ctx, "data")
+	require.NoError(f.T, err)
+	b := proxiedBucket{Proxy: server.StartProxy(f.T), f: f, direct: direct, region: region}
+	f.CLI.Flags = []string{"--profile", "testdata/buckets"}
+	f.CLI.Environment = append(f.CLI.Environment, b.ListEnvironment()...)
 	return b
 }
 
@@ -51,24 +51,24 @@ func (b proxiedBucket) formatLocation(prefix string) string {
 // putObjects writes the objects below the prefix "run".
 func (b proxiedBucket) putObjects(objects map[string][]byte) {
 	for key, content := range objects {
-		require.NoError(b.f.t, b.direct.PutObject(b.f.ctx, "run/"+key, content, nil))
+		require.NoError(b.f.T, b.direct.PutObject(b.f.Ctx, "run/"+key, content, nil))
 	}
 }
 
 func (b proxiedBucket) requireObjects(prefix string, objects map[string][]byte) {
-	b.f.t.Helper()
+	b.f.T.Helper()
 	for key, expected := range objects {
-		body, _, err := b.direct.OpenObject(b.f.ctx, prefix+"/"+key)
-		require.NoError(b.f.t, err, "%s/%s", b.formatLocation(prefix), key)
+		body, _, err := b.direct.OpenObject(b.f.Ctx, prefix+"/"+key)
+		require.NoError(b.f.T, err, "%s/%s", b.formatLocation(prefix), key)
 		actual, err := io.ReadAll(body)
-		require.NoError(b.f.t, errors.Join(err, body.Close()))
-		require.True(b.f.t, bytes.Equal(expected, actual), "%s/%s differs", b.formatLocation(prefix), key)
+		require.NoError(b.f.T, errors.Join(err, body.Close()))
+		require.True(b.f.T, bytes.Equal(expected, actual), "%s/%s differs", b.formatLocation(prefix), key)
 	}
 }
 
 func (f *fixture) copyLocations(expectedExitCode int, arguments ...string) harness.Job {
-	f.t.Helper()
-	return fetchDocument[harness.Job](f, expectedExitCode,
+	f.T.Helper()
+	return f.RunJobCommand(expectedExitCode,
 		append([]string{"cp", "--json", "--max-cost", "1"}, arguments...)...)
 }
 
@@ -110,7 +110,7 @@ func (f *fixture) copyThroughFaults(sourceIndex int, seeds []int) {
 	}
 	objects := generateObjects()
 	buckets[0].putObjects(objects)
-	f.startCluster()
+	f.StartCluster()
 	for _, seed := range seeds {
 		injector := bucketserver.NewFaultInjector(uint64(seed), 0.25)
 		for _, b := range buckets {
@@ -119,9 +119,9 @@ func (f *fixture) copyThroughFaults(sourceIndex int, seeds []int) {
 		prefix := fmt.Sprint("copy", seed)
 		job := f.copyLocations(0,
 			buckets[0].formatLocation("run"), buckets[1].formatLocation(prefix), buckets[2].formatLocation(prefix))
-		require.EqualValues(f.t, len(objects), job.ObjectsTotal, "seed %d", seed)
+		require.EqualValues(f.T, len(objects), job.ObjectsTotal, "seed %d", seed)
 		buckets[1].requireObjects(prefix, objects)
 		buckets[2].requireObjects(prefix, objects)
-		f.t.Logf("seed %d is done after the faults %v", seed, injector.GetCounts())
+		f.T.Logf("seed %d is done after the faults %v", seed, injector.GetCounts())
 	}
 }

@@ -15,20 +15,20 @@ import (
 func newBucketFixture(t *testing.T) *fixture {
 	bucketserver.SkipWithoutRclone(t)
 	f := newFixture(t)
-	f.cli.Flags = []string{"--profile", "testdata/buckets"}
+	f.CLI.Flags = []string{"--profile", "testdata/buckets"}
 	f.destinations = []string{"gs://data/copy", "az://data/copy"}
 	for scheme, region := range map[string]string{"s3": "source", "gs": "west", "az": "east"} {
 		server := bucketserver.StartForTest(t, scheme, region)
-		require.NoError(t, server.CreateBucket(f.ctx, "data"))
-		f.cli.Environment = append(f.cli.Environment, server.ListEnvironment()...)
+		require.NoError(t, server.CreateBucket(f.Ctx, "data"))
+		f.CLI.Environment = append(f.CLI.Environment, server.ListEnvironment()...)
 	}
 	return f
 }
 
 func (f *fixture) runRclone(arguments ...string) string {
-	f.t.Helper()
-	output, err := bucketserver.RunRclone(f.ctx, f.cli.Environment, arguments...)
-	require.NoError(f.t, err)
+	f.T.Helper()
+	output, err := bucketserver.RunRclone(f.Ctx, f.CLI.Environment, arguments...)
+	require.NoError(f.T, err)
 	return output
 }
 
@@ -40,11 +40,11 @@ func (f *fixture) uploadSource(flags ...string) {
 
 // requireBucketsDone has rclone compare every byte of each copy with the source.
 func (f *fixture) requireBucketsDone(job harness.Job) {
-	f.t.Helper()
-	require.Equal(f.t, "done", job.State, job.Reason)
+	f.T.Helper()
+	require.Equal(f.T, "done", job.State, job.Reason)
 	for index, destination := range f.destinations {
-		require.Equal(f.t, job.ObjectsTotal, job.Destinations[index].ObjectsVerified)
-		require.NoError(f.t, bucketserver.CompareCopy(f.ctx, f.cli.Environment, f.source, destination))
+		require.Equal(f.T, job.ObjectsTotal, job.Destinations[index].ObjectsVerified)
+		require.NoError(f.T, bucketserver.CompareCopy(f.Ctx, f.CLI.Environment, f.source, destination))
 	}
 	f.requireNoStagedObjects()
 	f.requireWithinCap(job)
@@ -52,7 +52,7 @@ func (f *fixture) requireBucketsDone(job harness.Job) {
 
 func (f *fixture) requireNoStagedObjects() {
 	for _, destination := range f.destinations {
-		require.Zero(f.t, f.countStagedObjects(destination), destination)
+		require.Zero(f.T, f.countStagedObjects(destination), destination)
 	}
 }
 

@@ -24,7 +24,7 @@ func TestObjectAboveTheLimitOfOneDestinationFailsOnlyThere(t *testing.T) {
 			e.Body = bytes.Replace(e.Body, []byte("<Size>1</Size>"), fmt.Appendf(nil, "<Size>%d</Size>", size), 1)
 		}
 	})
-	job := fetchDocument[harness.Job](f, 1, "cp", "--json", "--dry-run", "--max-cost", "10000", "--compress", "off",
+	job := f.RunJobCommand(1, "cp", "--json", "--dry-run", "--max-cost", "10000", "--compress", "off",
 		source.formatLocation("run"), west.formatLocation("copy"), east.formatLocation("copy"))
 	require.EqualValues(t, 1, job.ObjectsFailed)
 	require.Zero(t, job.Destinations[0].ObjectsNeeded)
@@ -33,11 +33,11 @@ func TestObjectAboveTheLimitOfOneDestinationFailsOnlyThere(t *testing.T) {
 
 // archiveMetadata archives every file below prefix/.hopcopy/ of an Azure container.
 func (b proxiedBucket) archiveMetadata(prefix string) {
-	versions, err := b.direct.ListVersions(b.f.ctx)
-	require.NoError(b.f.t, err)
+	versions, err := b.direct.ListVersions(b.f.Ctx)
+	require.NoError(b.f.T, err)
 	for key := range versions {
 		if strings.HasPrefix(key, prefix+"/.hopcopy/") {
-			require.NoError(b.f.t, b.direct.(bucketserver.Archiver).ArchiveObject(b.f.ctx, key))
+			require.NoError(b.f.T, b.direct.(bucketserver.Archiver).ArchiveObject(b.f.Ctx, key))
 		}
 	}
 }
@@ -51,7 +51,7 @@ func TestJobsContinueAfterAllMetadataFilesAreArchived(t *testing.T) {
 		objects[key] = generateBytes(size)
 		f.writeSourceFile(key, objects[key])
 	}
-	f.startCluster()
+	f.StartCluster()
 	addObject("first", 10)
 	f.copyLocations(0, arguments...)
 	destination.archiveMetadata("run")
@@ -68,9 +68,9 @@ func TestJobsContinueAfterAllMetadataFilesAreArchived(t *testing.T) {
 		e.ForwardRequest()
 	})
 	job := f.copyLocations(0, append(arguments, "--detach")...)
-	f.waitUntil("the completion is in flight", isWithheld.Load)
+	f.WaitUntil("the completion is in flight", isWithheld.Load)
 	f.killNodes(func(node harness.Node) bool { return node.Region == destination.region })
-	require.Equal(t, "paused", fetchDocument[harness.Job](f, 0, "job", "pause", job.ID).State)
+	require.Equal(t, "paused", f.RunJobCommand(0, "job", "pause", job.ID).State)
 	destination.SetHandler((*bucketserver.Exchange).ForwardRequest)
 	destination.archiveMetadata("run")
 	require.Equal(t, job.ID, f.copyLocations(0, arguments...).ID)

@@ -27,7 +27,7 @@ func TestBucketCopySurvivesDeathsOfRelayAndDestinationsDuringUpload(t *testing.T
 		require.NoError(t, syscall.Kill(pid, syscall.SIGKILL))
 	}
 	require.Greater(t, f.countStagedObjects(f.destinations[0]), 1, "the upload is unfinished and has parts")
-	job := f.waitForJob(process, 0)
+	job := f.WaitForJob(process, 0)
 	f.requireBucketsDone(job)
 	t.Logf("%.1f s, %v of %v resent", job.ElapsedSeconds, units.Bytes(job.BytesResent), units.Bytes(job.BytesTotal))
 }

@@ -40,9 +40,9 @@ func TestContainerIsRecognizedWithAndWithoutItsAccount(t *testing.T) {
 	b.requireObjects("run", objects)
 
 	// Another server's container of that name is a store of its own.
-	environment := slices.Clone(f.cli.Environment)
+	environment := slices.Clone(f.CLI.Environment)
 	other := f.startProxiedBucket("az")
-	f.cli.Environment = environment
+	f.CLI.Environment = environment
 	f.writeRemotes(other.FormatRemoteSection("partner"))
 	job := f.copyLocations(0, b.formatLocation("run"), b.region+"=partner:data/run")
 	require.EqualValues(t, len(objects), job.ObjectsTotal)

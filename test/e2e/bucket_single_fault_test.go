@@ -31,7 +31,7 @@ func (b proxiedBucket) injectOnce(isMatch func(*bucketserver.Exchange) bool, inj
 			e.ForwardRequest()
 		}
 	})
-	b.f.t.Cleanup(func() { assert.True(b.f.t, isInjected.Load(), "no request matched the fault") })
+	b.f.T.Cleanup(func() { assert.True(b.f.T, isInjected.Load(), "no request matched the fault") })
 }
 
 // requireDownload stores objects in the bucket, copies them to a directory and compares the copy.
@@ -40,8 +40,8 @@ func (b proxiedBucket) requireDownload(objects map[string][]byte) {
 	b.f.copyLocations(0, b.formatLocation("run"), destinationRegions[0]+"="+b.f.destinations[0])
 	for key, expected := range objects {
 		actual, err := os.ReadFile(filepath.Join(b.f.destinations[0], key))
-		require.NoError(b.f.t, err)
-		require.True(b.f.t, bytes.Equal(expected, actual), "%s differs", key)
+		require.NoError(b.f.T, err)
+		require.True(b.f.T, bytes.Equal(expected, actual), "%s differs", key)
 	}
 }
 
@@ -92,7 +92,7 @@ func TestOverwrittenStagedPartIsNotPublished(t *testing.T) {
 	destination.injectOnce(isComposition, func(e *bucketserver.Exchange) {
 		var request struct{ SourceObjects []struct{ Name string } }
 		assert.NoError(t, json.Unmarshal(e.RequestBody, &request))
-		assert.NoError(t, destination.direct.PutObject(f.ctx, request.SourceObjects[0].Name, []byte("altered"), nil))
+		assert.NoError(t, destination.direct.PutObject(f.Ctx, request.SourceObjects[0].Name, []byte("altered"), nil))
 		e.ForwardRequest()
 	})
 	destination.requireUpload(20_000_000)
@@ -135,8 +135,8 @@ func TestUploadWhoseRecordIsLostLeavesNoParts(t *testing.T) {
 
 // sendRequest returns the body of a successful response. The proxy signs the request.
 func (b proxiedBucket) sendRequest(method, path, requestBody string) string {
-	t := b.f.t
-	request, err := http.NewRequestWithContext(b.f.ctx, method, "http://"+b.Address+path, strings.NewReader(requestBody))
+	t := b.f.T
+	request, err := http.NewRequestWithContext(b.f.Ctx, method, "http://"+b.Address+path, strings.NewReader(requestBody))
 	require.NoError(t, err)
 	request.Header.Set("X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD")
 	response, err := http.DefaultClient.Do(request)
@@ -174,11 +174,11 @@ func TestCanceledReplacementKeepsTheTagsOfTheObject(t *testing.T) {
 		e.Status = http.StatusGatewayTimeout
 	})
 	f.writeSourceFile("key", []byte("next version"))
-	f.startCluster()
+	f.StartCluster()
 	job := f.copyLocations(0, "gcp:west="+f.source, destination.formatLocation("run"), "--detach", "--existing", "replace")
-	f.waitUntil("the replacement is in flight", isInFlight.Load)
+	f.WaitUntil("the replacement is in flight", isInFlight.Load)
 	f.killNodes(func(node harness.Node) bool { return node.Region == destination.region })
-	require.Equal(t, "canceled", fetchDocument[harness.Job](f, 0, "job", "cancel", job.ID).State)
+	require.Equal(t, "canceled", f.RunJobCommand(0, "job", "cancel", job.ID).State)
 	destination.requireObjects("run", previous)
 	require.Contains(t, destination.sendRequest(http.MethodGet, taggingPath, ""), tag)
 }

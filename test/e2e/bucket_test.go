@@ -25,8 +25,8 @@ func TestBucketCopyFitsItsStatedMinimumCapAndIsIncremental(t *testing.T) {
 	f.generateSource(units.MB, 600)
 	f.writeSourceFile("large", generateBytes(9e6))
 	f.uploadSource()
-	f.startCluster("--work-store", "s3://data/work")
-	defer f.cli.RunCommand(f.ctx, "cluster", "down")
+	f.StartCluster("--work-store", "s3://data/work")
+	defer f.RunCommand("cluster", "down")
 	refused := f.runCopy(3, "--max-cost", "0.003")
 	f.requireBucketsDone(f.runCopy(0, "--max-cost", harness.FormatNumber(refused.RequiredCostUSD)))
 
@@ -37,7 +37,7 @@ func TestBucketCopyFitsItsStatedMinimumCapAndIsIncremental(t *testing.T) {
 	f.requireBucketsDone(rerun)
 	for index, destination := range f.destinations {
 		require.EqualValues(t, 1, rerun.Destinations[index].ObjectsNeeded)
-		fetchDocument[any](f, 0, "verify", destination)
+		f.RunJSONCommand(0, "verify", destination)
 	}
 }
 
@@ -72,7 +72,7 @@ func TestGzipEncodedMultipartObjectKeepsBytesAndAttributesAcrossAllProviders(t *
 		"aws:source=" + final,
 	}
 	for index, destination := range locations[1:] {
-		fetchDocument[harness.Job](f, 0, "cp", locations[index], destination, "--max-cost", "1")
+		f.RunJobCommand(0, "cp", locations[index], destination, "--max-cost", "1")
 	}
 	for _, name := range []string{"100", "9000000"} {
 		expected, expectedErr := os.ReadFile(filepath.Join(original, name))
@@ -90,10 +90,10 @@ func TestGzipEncodedMultipartObjectKeepsBytesAndAttributesAcrossAllProviders(t *
 
 func TestBucketKeysThatAreNotPathsFailByName(t *testing.T) {
 	f := newBucketFixture(t)
-	hostIndex := slices.IndexFunc(f.cli.Environment, func(variable string) bool {
+	hostIndex := slices.IndexFunc(f.CLI.Environment, func(variable string) bool {
 		return strings.HasPrefix(variable, "STORAGE_EMULATOR_HOST=")
 	})
-	_, host, _ := strings.Cut(f.cli.Environment[hostIndex], "=")
+	_, host, _ := strings.Cut(f.CLI.Environment[hostIndex], "=")
 	for key, content := range map[string]string{
 		"a/": "", "a//b": "1", "a/b": "2", "/c": "3", "../d": "4", "e": "5", "e/f": "6",
 	} {
@@ -103,12 +103,12 @@ func TestBucketKeysThatAreNotPathsFailByName(t *testing.T) {
 		require.NoError(t, response.Body.Close())
 	}
 	parent := t.TempDir()
-	job := fetchDocument[harness.Job](f, 1, "cp", "gcp:west=gs://data", "azure:east="+filepath.Join(parent, "copy"),
+	job := f.RunJobCommand(1, "cp", "gcp:west=gs://data", "azure:east="+filepath.Join(parent, "copy"),
 		"--max-cost", "1")
 	require.EqualValues(t, 7, job.ObjectsTotal)
 	require.EqualValues(t, 4, job.ObjectsFailed)
 	var failures string
-	for line := range strings.Lines(f.cli.RunCommand(f.ctx, "job", "report", job.ID).Stdout) {
+	for line := range strings.Lines(f.RunCommand("job", "report", job.ID).Stdout) {
 		if strings.Contains(line, "failed") {
 			failures += line
 		}
@@ -122,7 +122,7 @@ func TestBucketKeysThatAreNotPathsFailByName(t *testing.T) {
 func TestBucketInAnotherRegionIsRefused(t *testing.T) {
 	f := newBucketFixture(t)
 	for _, location := range []string{"s3://data", "gs://data", "az://data"} {
-		result := f.cli.RunCommand(f.ctx, "cp", relayRegion+"="+location, sourceRegion+"="+f.source, "--max-cost", "1")
+		result := f.RunCommand("cp", relayRegion+"="+location, sourceRegion+"="+f.source, "--max-cost", "1")
 		require.Equal(t, 2, result.ExitCode)
 		require.Contains(t, result.Stderr, `not in the declared "aws:relay"`)
 	}
@@ -133,8 +133,8 @@ func TestCancelAbortsBucketUploads(t *testing.T) {
 	f.writeSourceFile("large", generateBytes(160e6))
 	process, job := f.startCopy(sourceRegion+"=s3://data/copy", "--max-cost", "1")
 	require.Contains(t, f.runRclone("backend", "list-multipart-uploads", "s3:data"), "copy/large")
-	require.Equal(t, "canceled", fetchDocument[harness.Job](f, 0, "job", "cancel", job.ID).State)
-	f.requireWithinCap(f.waitForJob(process, 1))
+	require.Equal(t, "canceled", f.RunJobCommand(0, "job", "cancel", job.ID).State)
+	f.requireWithinCap(f.WaitForJob(process, 1))
 	f.destinations = append(f.destinations, "s3://data/copy")
 	f.requireNoStagedObjects()
 	require.NotContains(t, f.runRclone("backend", "list-multipart-uploads", "s3:data"), "copy/large")
@@ -144,14 +144,14 @@ func TestEachKindOfBucketServesAsWorkStore(t *testing.T) {
 	f := newBucketFixture(t)
 	f.generateSource(100*units.KB, 20)
 	for scheme, region := range map[string]string{"s3": sourceRegion, "gs": "gcp:west", "az": "azure:east"} {
-		f.cli.StateDirectory = t.TempDir()
-		f.startCluster("--work-store", scheme+"://data/work")
+		f.CLI.StateDirectory = t.TempDir()
+		f.StartCluster("--work-store", scheme+"://data/work")
 		destination := t.TempDir()
-		job := fetchDocument[harness.Job](f, 0, "cp", region+"="+f.source, relayRegion+"="+destination, "--max-cost", "1")
+		job := f.RunJobCommand(0, "cp", region+"="+f.source, relayRegion+"="+destination, "--max-cost", "1")
 		require.NoError(t, dataset.CompareTrees(f.source, destination))
 		require.Contains(t, f.runRclone("lsf", "-R", scheme+":data/work"), job.ID)
 		for _, arguments := range [][]string{{"job", "report", job.ID}, {"cluster", "down"}} {
-			result := f.cli.RunCommand(f.ctx, arguments...)
+			result := f.RunCommand(arguments...)
 			require.Zero(t, result.ExitCode, result.Stderr)
 		}
 	}

@@ -49,7 +49,7 @@ func TestVerifyAfterACanceledOverwriteInABucket(t *testing.T) {
 
 func checkCanceledOverwrite(f *fixture, objectSize int, destination destinationAccess) {
 	const objectCount = 300
-	t := f.t
+	t := f.T
 	writeObjects := func(content []byte) {
 		size := len(content) / objectCount
 		for index := range objectCount {
@@ -65,18 +65,18 @@ func checkCanceledOverwrite(f *fixture, objectSize int, destination destinationA
 	for len(unconfirmedKeys) < 2 {
 		// The low rate keeps the job from finishing before the cancel.
 		previousCount := len(destination.listNonEmptyKeys())
-		process := f.cli.StartCommand(f.ctx, f.buildCopyArguments("--max-cost", "1", "--scale", "0.05")...)
-		f.waitUntil("the job has replaced objects", func() bool {
+		process := f.StartCommand(f.buildCopyArguments("--max-cost", "1", "--scale", "0.05")...)
+		f.WaitUntil("the job has replaced objects", func() bool {
 			return len(destination.listNonEmptyKeys()) >= previousCount+2
 		})
-		job := slices.DeleteFunc(fetchDocument[harness.JobList](f, 0, "job", "list").Jobs, harness.Job.HasStopped)[0]
+		job := slices.DeleteFunc(f.ListJobs(), harness.Job.HasStopped)[0]
 		// A live source gateway would write the receipts of most chunks in flight before it stops.
-		for _, node := range f.listNodes() {
+		for _, node := range f.GetStatus().Nodes {
 			if node.Region == sourceRegion && node.Role == "gateway" && node.PID > 0 {
 				require.NoError(t, syscall.Kill(node.PID, syscall.SIGKILL))
 			}
 		}
-		fetchDocument[harness.Job](f, 0, "job", "cancel", job.ID)
+		f.RunJobCommand(0, "job", "cancel", job.ID)
 		require.NotZero(t, process.WaitForResult().ExitCode)
 		statuses := f.getStatuses(job, 0)
 		unconfirmedKeys = slices.DeleteFunc(destination.listNonEmptyKeys(), func(key string) bool {
@@ -85,7 +85,7 @@ func checkCanceledOverwrite(f *fixture, objectSize int, destination destinationA
 	}
 	for _, location := range f.destinations {
 		// A destination that the canceled jobs did not reach keeps its empty objects and its marker.
-		result := f.cli.RunCommand(f.ctx, "verify", location, "--json")
+		result := f.RunCommand("verify", location, "--json")
 		if untouched, err := harness.DecodeResult[verification](result, 0); err == nil && location != f.destinations[0] {
 			require.EqualValues(t, objectCount, untouched.ObjectsVerified)
 			require.Zero(t, untouched.BytesVerified)
@@ -102,13 +102,14 @@ func checkCanceledOverwrite(f *fixture, objectSize int, destination destinationA
 		require.NoError(t, os.WriteFile(path, make([]byte, objectSize), 0o644))
 		destination.replaceObject(path, key)
 		expected = append(expected, objectStatus{Key: key, Status: "altered"})
-		require.ElementsMatch(t, expected, fetchDocument[verification](f, 1, "verify", f.destinations[0]).Problems)
+		require.ElementsMatch(t, expected, harness.RequireDocument[verification](f, 1, "verify", f.destinations[0]).Problems)
 	}
 	alterObject(unconfirmedKeys[0])
 	require.NoError(t, os.RemoveAll(f.source))
 	f.writeSourceFile("added", nil)
 	f.runCopy(0, "--max-cost", "1")
-	require.Equal(t, expected, fetchDocument[verification](f, 1, "verify", f.destinations[0]).Problems)
-	require.EqualValues(t, objectCount+1, fetchDocument[verification](f, 0, "verify", f.destinations[1]).ObjectsVerified)
+	require.Equal(t, expected, harness.RequireDocument[verification](f, 1, "verify", f.destinations[0]).Problems)
+	require.EqualValues(t, objectCount+1, harness.RequireDocument[verification](f, 0, "verify",
+		f.destinations[1]).ObjectsVerified)
 	alterObject(unconfirmedKeys[1])
 }

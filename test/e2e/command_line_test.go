@@ -14,10 +14,11 @@ import (
 func TestCommonSpellingsOfFlagsAreAccepted(t *testing.T) {
 	f := newFixture(t)
 	arguments := strings.Fields("plan --from aws:source --to gcp:west --size 100GB")
-	expected := fetchDocument[harness.Plan](f, 0, append(arguments, "--objects", "90000000", "--deadline", "48h")...)
-	actual := fetchDocument[harness.Plan](f, 0, append(arguments, "--objects", "90M", "--deadline", "2d")...)
+	expected := harness.RequireDocument[harness.Plan](f, 0, append(arguments, "--objects", "90000000", "--deadline",
+		"48h")...)
+	actual := harness.RequireDocument[harness.Plan](f, 0, append(arguments, "--objects", "90M", "--deadline", "2d")...)
 	require.Equal(t, expected, actual)
-	require.Equal(t, f.cli.RunCommand(f.ctx, "version"), f.cli.RunCommand(f.ctx, "--version"))
+	require.Equal(t, f.RunCommand("version"), f.RunCommand("--version"))
 }
 
 func TestUsageErrorPrintsAJSONDocument(t *testing.T) {
@@ -27,7 +28,8 @@ func TestUsageErrorPrintsAJSONDocument(t *testing.T) {
 		"cp a b --max-cost 1": "invalid location",
 		"job status job-0":    "no such job",
 	} {
-		require.Contains(t, fetchDocument[struct{ Error string }](f, 2, strings.Fields(arguments)...).Error, expected)
+		require.Contains(t, harness.RequireDocument[struct{ Error string }](f, 2, strings.Fields(arguments)...).Error,
+			expected)
 	}
 }
 
@@ -37,18 +39,18 @@ func TestFullStateDiskIsNamed(t *testing.T) {
 	}
 	f := newFixture(t)
 	mountPoint := t.TempDir()
-	cli := f.cli
+	cli := f.CLI
 	cli.StateDirectory = filepath.Join(mountPoint, "state")
 	script := `mount -t tmpfs -o size=2m tmpfs "$0" && exec "$@"`
 	cli.Wrapper = []string{"unshare", "--mount", "sh", "-c", script, mountPoint}
-	require.Contains(t, cli.RunCommand(f.ctx, f.buildCopyArguments("--max-cost", "1")...).Stderr, "no space left")
+	require.Contains(t, cli.RunCommand(f.Ctx, f.buildCopyArguments("--max-cost", "1")...).Stderr, "no space left")
 }
 
 func TestExhaustedDescriptorLimitIsNamed(t *testing.T) {
 	f := newFixture(t)
-	cli := f.cli
+	cli := f.CLI
 	cli.Wrapper = []string{"sh", "-c", `ulimit -n 32 && exec "$@"`, "sh"}
-	result := cli.RunCommand(f.ctx, f.buildCopyArguments("--max-cost", "1")...)
+	result := cli.RunCommand(f.Ctx, f.buildCopyArguments("--max-cost", "1")...)
 	require.Equal(t, 1, result.ExitCode)
 	require.Contains(t, result.Stderr, "at least 256 open files; raise 'ulimit -n' from 32")
 	require.NoFileExists(t, filepath.Join(cli.StateDirectory, "logs", "emulator.log"))

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/test/bucketserver"
+	"github.com/hopcopy/hopcopy/test/harness"
 )
 
 func requireContent(t *testing.T, expected string, pathComponents ...string) {
@@ -31,7 +32,7 @@ func TestOnlyNewFileIsSentToAnArchivedDestination(t *testing.T) {
 			b := f.startProxiedBucket(scheme)
 			locations := []string{sourceRegion + "=" + f.source, b.formatLocation("copy")}
 			f.copyLocations(0, locations...)
-			archivedVersions, err := b.direct.ListVersions(f.ctx)
+			archivedVersions, err := b.direct.ListVersions(f.Ctx)
 			require.NoError(t, err)
 			b.SetHandler(func(e *bucketserver.Exchange) {
 				isDownload := e.IsDownload()
@@ -56,7 +57,7 @@ func TestOnlyNewFileIsSentToAnArchivedDestination(t *testing.T) {
 func TestOneObjectsMetadataOrHoldDoesNotPauseTheJob(t *testing.T) {
 	f := newFixture(t)
 	source := f.startProxiedBucket("gs")
-	require.NoError(t, source.direct.PutObject(f.ctx, "run/key", []byte{1}, map[string]string{"site": "Zürich"}))
+	require.NoError(t, source.direct.PutObject(f.Ctx, "run/key", []byte{1}, map[string]string{"site": "Zürich"}))
 	source.putObjects(map[string][]byte{"held": {2, 3}})
 	destination := f.startProxiedBucket("az")
 	destination.putObjects(map[string][]byte{"held": {4}})
@@ -81,7 +82,7 @@ func TestAzureDirectoryMarkersBecomeDirectories(t *testing.T) {
 	f := newFixture(t)
 	source := f.startProxiedBucket("az")
 	for _, name := range []string{"run", "run/lane1", "run/lane1.old", "run/lane2"} {
-		require.NoError(t, source.direct.PutObject(f.ctx, name, nil, map[string]string{"hdi_isfolder": "true"}))
+		require.NoError(t, source.direct.PutObject(f.Ctx, name, nil, map[string]string{"hdi_isfolder": "true"}))
 	}
 	source.putObjects(map[string][]byte{"lane1/tile": []byte("tile"), "lane1.md5": []byte("sum")})
 	for range 2 {
@@ -99,7 +100,7 @@ func TestLinksThatLeaveTheSourceAreReportedOrFollowed(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(workDirectory, "output"), []byte("content"), 0o644))
 	require.NoError(t, os.Symlink(filepath.Join(workDirectory, "output"), filepath.Join(f.source, "file")))
 	require.NoError(t, os.Symlink(workDirectory, filepath.Join(f.source, "directory")))
-	result := f.cli.RunCommand(f.ctx, f.buildCopyArguments("--max-cost", "1")...)
+	result := f.RunCommand(f.buildCopyArguments("--max-cost", "1")...)
 	require.Zero(t, result.ExitCode, result.Stderr)
 	require.Regexp(t, `file.* leads outside the copy.*--copy-links`, result.Stdout)
 
@@ -120,7 +121,7 @@ func TestSourceMayNameOneObject(t *testing.T) {
 	requireContent(t, "file", f.source, "copy/a[1].bam")
 	require.NoFileExists(t, filepath.Join(f.source, "copy/other"))
 
-	f.cli.StateDirectory += "-buckets"
+	f.CLI.StateDirectory += "-buckets"
 	for _, scheme := range bucketserver.Schemes {
 		b := f.startProxiedBucket(scheme)
 		b.putObjects(map[string][]byte{scheme: []byte("object"), scheme + ".md5": {1}})
@@ -160,7 +161,7 @@ func TestReplacedObjectsAreCountedSkippedOrRefused(t *testing.T) {
 	f.destinations = f.destinations[:1]
 	requireCounts := func(expected counts, expectedContent string, expectedExitCode int, flags ...string) {
 		arguments := f.buildCopyArguments(append(flags, "--max-cost", "1")...)
-		job := fetchDocument[struct{ Destinations []counts }](f, expectedExitCode, arguments...)
+		job := harness.RequireDocument[struct{ Destinations []counts }](f, expectedExitCode, arguments...)
 		require.Equal(t, expected, job.Destinations[0], flags)
 		requireContent(t, expectedContent, f.destinations[0], "same-size")
 	}

@@ -27,7 +27,7 @@ func TestCopyThroughRelayThenRerunSendsNoPayload(t *testing.T) {
 	first := f.runCopy(0, "--max-cost", "1")
 	f.requireDone(first)
 	require.Positive(t, first.AdmittedPlan.VMs[relayRegion])
-	require.Empty(t, f.listNodes())
+	require.Empty(t, f.GetStatus().Nodes)
 
 	inodes := f.readInodes()
 	second := f.runCopy(0, "--max-cost", "1")
@@ -97,7 +97,7 @@ func TestSpecialFileFailsByNameAndOthersAreCopied(t *testing.T) {
 	f := newFixture(t)
 	f.writeSourceFile("regular", []byte("content"))
 	require.NoError(t, syscall.Mkfifo(filepath.Join(f.source, "named-pipe"), 0o600))
-	result := f.cli.RunCommand(f.ctx, f.buildCopyArguments("--max-cost", "1")...)
+	result := f.RunCommand(f.buildCopyArguments("--max-cost", "1")...)
 	job, err := harness.DecodeResult[harness.Job](result, 1)
 	require.NoError(t, err)
 	require.EqualValues(t, 1, job.ObjectsFailed)
@@ -150,14 +150,14 @@ func TestBadInputIsRejectedBeforeAnyProcessStarts(t *testing.T) {
 		"expected REGION=PATH":      {f.source, destination, "--max-cost", "1"},
 		"ftp":                       {source, "gcp:west=ftp://host/path", "--max-cost", "1"},
 	} {
-		result := f.cli.RunCommand(f.ctx, append([]string{"cp"}, arguments...)...)
+		result := f.RunCommand(append([]string{"cp"}, arguments...)...)
 		require.Equal(t, 2, result.ExitCode, result.Stderr)
 		require.Contains(t, result.Stderr, expectedMessage)
 	}
 	f.writeSourceFile("regions.csv", []byte("region,provider\naws:source,aws\n"))
-	f.cli.Flags = []string{"--profile", f.source}
-	result := f.cli.RunCommand(f.ctx, "cp", source, destination, "--max-cost", "1")
+	f.CLI.Flags = []string{"--profile", f.source}
+	result := f.RunCommand("cp", source, destination, "--max-cost", "1")
 	require.Equal(t, 2, result.ExitCode)
 	require.Contains(t, result.Stderr, "regions.csv")
-	require.NoDirExists(t, f.cli.StateDirectory)
+	require.NoDirExists(t, f.CLI.StateDirectory)
 }

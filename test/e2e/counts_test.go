@@ -25,17 +25,18 @@ type destinationCounts struct {
 // getCheckedCounts returns the status of a stopped job's destinations, without the counts that are zero.
 // It requires those counts to equal the rows of the job's report.
 func (f *fixture) getCheckedCounts(job harness.Job) []destinationCounts {
-	f.t.Helper()
-	destinations := fetchDocument[struct{ Destinations []destinationCounts }](f, 0, "job", "status", job.ID).Destinations
+	f.T.Helper()
+	destinations := harness.RequireDocument[struct{ Destinations []destinationCounts }](f, 0, "job", "status",
+		job.ID).Destinations
 	for index, destination := range destinations {
 		rowCounts := map[string]int{}
 		for _, status := range f.getStatuses(job, index) {
 			rowCounts[status]++
 		}
-		require.Equal(f.t, rowCounts["copied"]+rowCounts["reused"]+rowCounts["adopted"]+rowCounts["unchanged"],
+		require.Equal(f.T, rowCounts["copied"]+rowCounts["reused"]+rowCounts["adopted"]+rowCounts["unchanged"],
 			destination.ObjectsVerified, "destination %d", index)
 		maps.DeleteFunc(destination.Counts, func(_ string, count int) bool { return count == 0 })
-		require.Equal(f.t, rowCounts, destination.Counts, "destination %d", index)
+		require.Equal(f.T, rowCounts, destination.Counts, "destination %d", index)
 	}
 	return destinations
 }
@@ -50,11 +51,11 @@ func TestStatusOfAStoppedJobCountsEveryReceipt(t *testing.T) {
 	for command, exitCode := range map[string]int{"pause": 4, "cancel": 1} {
 		t.Run(command, func(t *testing.T) {
 			f := newFixture(t)
-			f.startCluster()
+			f.StartCluster()
 			f.writeNumberedFiles(300, 300*units.KB)
 			process, job := f.startCopy("--max-cost", "1", "--compress", "off")
 			f.readOutput(0, "job", command, job.ID)
-			f.waitForJob(process, exitCode)
+			f.WaitForJob(process, exitCode)
 			require.NotZero(t, f.getCheckedCounts(job)[0].Counts["copied"])
 		})
 	}
@@ -63,11 +64,11 @@ func TestStatusOfAStoppedJobCountsEveryReceipt(t *testing.T) {
 func TestKeyThatTwoPassesWriteCountsOnce(t *testing.T) {
 	const fileCount = 300
 	f := newFixture(t)
-	f.startCluster()
+	f.StartCluster()
 	f.writeNumberedFiles(fileCount, 200*units.KB)
 	process, job := f.startCopy("--max-cost", "1", "--compress", "off")
 	f.readOutput(0, "job", "pause", job.ID)
-	f.waitForJob(process, 4)
+	f.WaitForJob(process, 4)
 	var editedCount int
 	for key, status := range f.getStatuses(job, 0) {
 		if status == "copied" && f.getStatuses(job, 1)[key] == "copied" && editedCount < 5 {
@@ -89,17 +90,17 @@ func TestKeyThatTwoPassesWriteCountsOnce(t *testing.T) {
 // deleteWithKeptCopies runs a job with --delete whose second destination keeps both copies, for different reasons.
 func (f *fixture) deleteWithKeptCopies() harness.Job {
 	f.writeSourceKeys("adopted", "edited", "stays")
-	require.NoError(f.t, os.MkdirAll(f.destinations[1], 0o755))
-	require.NoError(f.t, os.WriteFile(filepath.Join(f.destinations[1], "adopted"), []byte("adopted"), 0o644))
+	require.NoError(f.T, os.MkdirAll(f.destinations[1], 0o755))
+	require.NoError(f.T, os.WriteFile(filepath.Join(f.destinations[1], "adopted"), []byte("adopted"), 0o644))
 	f.runCopy(0, "--max-cost", "1")
-	require.NoError(f.t, os.WriteFile(filepath.Join(f.destinations[1], "edited"), []byte("EDITED"), 0o644))
+	require.NoError(f.T, os.WriteFile(filepath.Join(f.destinations[1], "edited"), []byte("EDITED"), 0o644))
 	f.removeMatches(f.source, "*ted")
 	return f.runCopy(0, "--max-cost", "1", "--delete")
 }
 
 func TestStatusTellsDeletedCopiesFromKeptOnes(t *testing.T) {
 	f := newFixture(t)
-	f.startCluster()
+	f.StartCluster()
 	job := f.deleteWithKeptCopies()
 	destinations := f.getCheckedCounts(job)
 	require.Equal(t, map[string]int{"deleted": 2, "unchanged": 1}, destinations[0].Counts)
@@ -115,7 +116,7 @@ func TestJobWithoutDeleteCountsOnlyTheRemovalsThatItFinds(t *testing.T) {
 	for _, removedCount := range []int{3, 600} {
 		t.Run(fmt.Sprint(removedCount), func(t *testing.T) {
 			f := newFixture(t)
-			f.startCluster()
+			f.StartCluster()
 			f.writeNumberedFiles(removedCount, 0)
 			f.writeSourceKeys("stays")
 			f.runCopy(0, "--max-cost", "1")
@@ -125,7 +126,7 @@ func TestJobWithoutDeleteCountsOnlyTheRemovalsThatItFinds(t *testing.T) {
 			}
 			require.Equal(t, map[string]int{"removed_at_source": removedCount, "unchanged": 1}, copyAndCount())
 			require.Equal(t, map[string]int{"unchanged": 1}, copyAndCount())
-			require.Len(t, fetchDocument[verification](f, 0, "verify", f.destinations[0]).Notices, removedCount)
+			require.Len(t, harness.RequireDocument[verification](f, 0, "verify", f.destinations[0]).Notices, removedCount)
 			require.Equal(t, map[string]int{"deleted": removedCount, "unchanged": 1}, copyAndCount("--delete"))
 		})
 	}
@@ -139,11 +140,11 @@ func TestRemovalsOfAnEarlierPassStayCounted(t *testing.T) {
 			f.runCopy(0, "--max-cost", "1")
 			f.removeMatches(f.source, "a-*")
 			f.writeSourceFile("large", generateBytes(40e6))
-			f.cli.StateDirectory += "-second" // startCopy expects a cluster without other jobs.
-			f.startCluster()
+			f.CLI.StateDirectory += "-second" // startCopy expects a cluster without other jobs.
+			f.StartCluster()
 			process, job := f.startCopy("--max-cost", "1", flag)
 			f.readOutput(0, "job", "pause", job.ID)
-			f.waitForJob(process, 4)
+			f.WaitForJob(process, 4)
 			f.getCheckedCounts(job)
 			f.writeSourceFile("a-returned", []byte("other content"))
 			f.readOutput(0, "job", "resume", job.ID)

@@ -20,22 +20,22 @@ import (
 
 // setRegionColumn selects a copy of testdata/relay in which every region has value in the optional column.
 func (f *fixture) setRegionColumn(column string, value float64) {
-	directory := f.t.TempDir()
-	require.NoError(f.t, os.CopyFS(directory, os.DirFS("testdata/relay")))
+	directory := f.T.TempDir()
+	require.NoError(f.T, os.CopyFS(directory, os.DirFS("testdata/relay")))
 	path := filepath.Join(directory, "regions.csv")
 	content, err := os.ReadFile(path)
-	require.NoError(f.t, err)
+	require.NoError(f.T, err)
 	header, rows, _ := strings.Cut(string(content), "\n")
 	rows = strings.ReplaceAll(rows, "\n", ","+harness.FormatNumber(value)+"\n")
-	require.NoError(f.t, os.WriteFile(path, fmt.Appendf(nil, "%s,%s\n%s", header, column, rows), 0o644))
-	f.cli.Flags = []string{"--profile", directory}
+	require.NoError(f.T, os.WriteFile(path, fmt.Appendf(nil, "%s,%s\n%s", header, column, rows), 0o644))
+	f.CLI.Flags = []string{"--profile", directory}
 }
 
 // crashCluster kills the command and all nodes.
 func (f *fixture) crashCluster(command *harness.Process) {
-	require.NoError(f.t, command.Process.Kill())
+	require.NoError(f.T, command.Process.Kill())
 	command.WaitForResult()
-	require.NoError(f.t, f.cli.KillCluster(f.ctx))
+	require.NoError(f.T, f.CLI.KillCluster(f.Ctx))
 }
 
 func TestListingOutlastsFiveLeases(t *testing.T) {
@@ -67,11 +67,11 @@ func TestListingResumesAfterACrash(t *testing.T) {
 	f.destinations = f.destinations[:1]
 	f.generateSource(units.MB, objectCount)
 	f.setRegionColumn("store_writes_per_second", 0.5)
-	process := f.cli.StartCommand(f.ctx, f.buildCopyArguments("--max-cost", "1")...)
+	process := f.StartCommand(f.buildCopyArguments("--max-cost", "1")...)
 	var jobs []harness.Job
-	f.waitUntil("a part of the listing is committed", func() bool {
-		if len(f.listNodes()) > 0 {
-			jobs = fetchDocument[harness.JobList](f, 0, "job", "list").Jobs
+	f.WaitUntil("a part of the listing is committed", func() bool {
+		if len(f.GetStatus().Nodes) > 0 {
+			jobs = f.ListJobs()
 		}
 		return len(jobs) == 1 && jobs[0].ObjectsTotal > 0
 	})
@@ -89,21 +89,21 @@ func TestListingResumesAfterACrash(t *testing.T) {
 	for _, event := range job.Events[:planIndex] {
 		require.NotContains(t, []string{"relisting", "recovered"}, event.Kind)
 	}
-	segments, err := filepath.Glob(filepath.Join(f.cli.StateDirectory, "work/.hopcopy/jobs/*/1/*.segment"))
+	segments, err := filepath.Glob(filepath.Join(f.CLI.StateDirectory, "work/.hopcopy/jobs/*/1/*.segment"))
 	require.NoError(t, err)
 	firstSegments := slices.DeleteFunc(segments, func(path string) bool {
 		return strings.TrimLeft(filepath.Base(path), "0")[0] != '-'
 	})
 	require.Len(t, firstSegments, 1, "the committed part is listed once")
-	require.NoDirExists(t, filepath.Join(f.cli.StateDirectory, "work/.hopcopy/jobs", job.ID, "3"))
+	require.NoDirExists(t, filepath.Join(f.CLI.StateDirectory, "work/.hopcopy/jobs", job.ID, "3"))
 }
 
 func TestCrashAfter95Of100PartsSendsOnlyTheRest(t *testing.T) {
 	checkCrashWithinAnObject(t, "direct", 100, func(f *fixture, waitForDurableParts func(int64)) {
 		// The link has 19 parts per second. Each step leaves about 5 s until the last part.
-		require.NoError(t, f.cli.ChangeLink(f.ctx, sourceRegion, destinationRegions[0], "--rate-factor", "0.2"))
+		require.NoError(t, f.CLI.ChangeLink(f.Ctx, sourceRegion, destinationRegions[0], "--rate-factor", "0.2"))
 		waitForDurableParts(80)
-		require.NoError(t, f.cli.ChangeLink(f.ctx, sourceRegion, destinationRegions[0], "--rate-factor", "0.05"))
+		require.NoError(t, f.CLI.ChangeLink(f.Ctx, sourceRegion, destinationRegions[0], "--rate-factor", "0.05"))
 		waitForDurableParts(95)
 	})
 }
@@ -124,8 +124,8 @@ func checkCrashWithinAnObject(
 	f.writeSourceFile("large", generateBytes(int(partCount*partSize)))
 	process, job := f.startCopy("--max-cost", "1", "--strategy", strategy)
 	waitForCrashPoint(f, func(durableCount int64) {
-		f.waitUntil(fmt.Sprint(durableCount, " parts are durable"), func() bool {
-			job = fetchDocument[harness.Job](f, 0, "job", "status", job.ID)
+		f.WaitUntil(fmt.Sprint(durableCount, " parts are durable"), func() bool {
+			job = f.GetJob(job.ID)
 			return job.Destinations[0].BytesDelivered >= durableCount*partSize
 		})
 	})
@@ -141,7 +141,7 @@ func checkCrashWithinAnObject(
 	}
 	receivedBytes := sumReceivedBytes()
 	missingBytes := partCount*partSize - job.Destinations[0].BytesDelivered
-	f.requireDone(fetchDocument[harness.Job](f, 0, "job", "wait", job.ID))
+	f.requireDone(f.RunJobCommand(0, "job", "wait", job.ID))
 	require.Less(t, sumReceivedBytes()-receivedBytes, missingBytes+partCount*partSize/100, "no durable part is sent again")
 }
 
@@ -150,18 +150,18 @@ func TestVMsOfAKilledCoordinatorExpireAndWerePrepaid(t *testing.T) {
 	f.generateSource(units.MB, 10)
 	// The VMs are still booting when the coordinator dies, so it never hears from them.
 	f.setRegionColumn("vm_boot_seconds", 3)
-	f.startCluster()
+	f.StartCluster()
 	job := f.runCopy(0, "--max-cost", "1", "--detach")
-	f.waitUntil("a VM is billed", func() bool { return f.getInvoice(job).VMUSD > 0 })
-	require.True(t, f.cli.SignalProcess(f.cli.FindProcesses()["coordinator-1"], syscall.SIGKILL))
-	f.waitUntil("the gateways have started", func() bool { return len(f.cli.FindProcesses()) > 2 })
-	f.waitUntil("only the emulator remains", func() bool { return len(f.cli.FindProcesses()) == 1 })
+	f.WaitUntil("a VM is billed", func() bool { return f.getInvoice(job).VMUSD > 0 })
+	require.True(t, f.CLI.SignalProcess(f.CLI.FindProcesses()["coordinator-1"], syscall.SIGKILL))
+	f.WaitUntil("the gateways have started", func() bool { return len(f.CLI.FindProcesses()) > 2 })
+	f.WaitUntil("only the emulator remains", func() bool { return len(f.CLI.FindProcesses()) == 1 })
 	// Without its disk, the coordinator has no record of the VMs.
-	require.NoError(t, os.RemoveAll(filepath.Join(f.cli.StateDirectory, "coordinator-1")))
+	require.NoError(t, os.RemoveAll(filepath.Join(f.CLI.StateDirectory, "coordinator-1")))
 	billed := f.getInvoice(job).TotalUSD
-	f.startCluster()
-	require.GreaterOrEqual(t, fetchDocument[harness.Job](f, 0, "job", "status", job.ID).SpentUSD, billed)
-	f.requireDone(fetchDocument[harness.Job](f, 0, "job", "wait", job.ID))
+	f.StartCluster()
+	require.GreaterOrEqual(t, f.GetJob(job.ID).SpentUSD, billed)
+	f.requireDone(f.RunJobCommand(0, "job", "wait", job.ID))
 }
 
 // A killed gateway keeps its descriptors until its sync returns, and an inherited lock would delay the emulator's

@@ -129,10 +129,10 @@ func TestEveryPortRejectsPeersWithoutTheClustersCredentials(t *testing.T) {
 	otherAuthority, err := pki.NewAuthority()
 	require.NoError(t, err)
 	f.generateSource(20*units.MB, 10)
-	f.startCluster("--coordinators", "3")
+	f.StartCluster("--coordinators", "3")
 	process, job := f.startCopy("--max-cost", "1", "--strategy", "direct")
 
-	nodes := f.listNodes()
+	nodes := f.GetStatus().Nodes
 	portCounts := map[string]int{}
 	for _, node := range nodes {
 		// The identity is one that the node accepts from its own authority.
@@ -159,5 +159,5 @@ func TestEveryPortRejectsPeersWithoutTheClustersCredentials(t *testing.T) {
 		}
 	}
 	require.Equal(t, map[string]int{"coordinator": 3, "emulator": 2, "gateway": len(nodes) - 4}, portCounts)
-	f.requireDone(f.waitForJob(process, 0))
+	f.requireDone(f.WaitForJob(process, 0))
 }

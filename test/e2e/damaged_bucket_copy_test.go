@@ -14,9 +14,9 @@ func TestCopyThatFailsItsProviderChecksumIsSentAgain(t *testing.T) {
 	f := newFixture(t)
 	directory := t.TempDir()
 	server := bucketserver.StartInDirectory(t, "s3", "west", directory)
-	require.NoError(t, server.CreateBucket(f.ctx, "data"))
-	f.cli.Environment = server.ListEnvironment()
-	f.cli.Flags = []string{"--profile", "testdata/buckets"}
+	require.NoError(t, server.CreateBucket(f.Ctx, "data"))
+	f.CLI.Environment = server.ListEnvironment()
+	f.CLI.Flags = []string{"--profile", "testdata/buckets"}
 	f.destinations = []string{"s3://data/copy"}
 	f.writeSourceFile("key", []byte("ACGT"))
 	f.runCopy(0, "--max-cost", "1")
@@ -27,7 +27,7 @@ func TestCopyThatFailsItsProviderChecksumIsSentAgain(t *testing.T) {
 		requireContent(t, expectedContent, filepath.Dir(copyPath), "key")
 	}
 	require.NoError(t, os.WriteFile(copyPath, []byte("TCGT"), 0o600))
-	require.Contains(t, f.cli.RunCommand(f.ctx, "verify", f.destinations[0]).Stdout, "altered")
+	require.Contains(t, f.RunCommand("verify", f.destinations[0]).Stdout, "altered")
 	requireOutcome(0, "copied", "ACGT", "update")
 
 	// Without a receipt, nothing shows that the object is this source's.

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/test/harness"
 )
 
 func TestPrivateDirectoryReachesTheCopyIfAllItsKeysAreDeferred(t *testing.T) {
@@ -27,7 +29,7 @@ func TestPrivateDirectoryReachesTheCopyIfAllItsKeysAreDeferred(t *testing.T) {
 					requirePermissions(t, 0o700, destination, directory)
 				}
 				requireContent(t, "run/only", destination, "run/only")
-				require.Empty(t, fetchDocument[verification](f, 0, "verify", destination).Problems)
+				require.Empty(t, harness.RequireDocument[verification](f, 0, "verify", destination).Problems)
 			}
 		})
 	}

@@ -33,7 +33,7 @@ func checkDelayedMarkerWrite(f *fixture, scheme string) {
 		publishesMarker := isWrite && strings.Contains(request.URL.Path+query.Get("name"), markerKey) &&
 			!query.Has("uploads") && !query.Has("partNumber") && !query.Has("blockid")
 		retained := *e
-		retained.Request = request.Clone(f.ctx)
+		retained.Request = request.Clone(f.Ctx)
 		switch {
 		case publishesMarker && delayed.CompareAndSwap(nil, &retained):
 			<-request.Context().Done()
@@ -45,18 +45,18 @@ func checkDelayedMarkerWrite(f *fixture, scheme string) {
 		}
 	})
 	locations := []string{sourceRegion + "=" + f.source, destination.formatLocation("copy")}
-	f.startCluster()
+	f.StartCluster()
 	job := f.copyLocations(0, append(locations, "--detach")...)
-	f.waitUntil("the marker write is in flight", func() bool { return delayed.Load() != nil })
+	f.WaitUntil("the marker write is in flight", func() bool { return delayed.Load() != nil })
 	f.killNodes(func(node harness.Node) bool { return node.Region == destination.region })
-	fetchDocument[harness.Job](f, 0, "job", "wait", job.ID)
+	f.RunJobCommand(0, "job", "wait", job.ID)
 
 	deniesData.Store(true)
 	f.writeSourceFile("added", []byte("next week"))
-	next := f.cli.RunCommand(f.ctx, append([]string{"cp", "--max-cost", "1", "--retry-for", "1s"}, locations...)...)
-	require.NotZero(f.t, next.ExitCode)
+	next := f.RunCommand(append([]string{"cp", "--max-cost", "1", "--retry-for", "1s"}, locations...)...)
+	require.NotZero(f.T, next.ExitCode)
 	delayed.Load().ForwardRequest()
-	versions, err := destination.direct.ListVersions(f.ctx)
-	require.NoError(f.t, err)
-	require.NotContains(f.t, versions, markerKey)
+	versions, err := destination.direct.ListVersions(f.Ctx)
+	require.NoError(f.T, err)
+	require.NotContains(f.T, versions, markerKey)
 }

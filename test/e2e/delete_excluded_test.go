@@ -12,7 +12,7 @@ import (
 
 func TestDeleteExcludedRemovesOneDestinationsCopiesAndNamesThoseThatStay(t *testing.T) {
 	f := newFixture(t)
-	f.startCluster()
+	f.StartCluster()
 	f.writeSourceKeys(
 		"run1/Done",
 		"run1/S1/reads",
@@ -37,7 +37,7 @@ func TestDeleteExcludedRemovesOneDestinationsCopiesAndNamesThoseThatStay(t *test
 	flags = append(flags, "--destination-filter", "1="+f.writeList("+ S1/\n+ Done\n- **\n"), "--delete-excluded")
 	require.Contains(
 		t,
-		f.cli.RunCommand(f.ctx, f.buildCopyArguments(flags...)...).Stderr,
+		f.RunCommand(f.buildCopyArguments(flags...)...).Stderr,
 		"--delete-excluded needs --delete",
 	)
 	flags = append(flags, "--delete")
@@ -61,7 +61,7 @@ func TestDeleteExcludedRemovesOneDestinationsCopiesAndNamesThoseThatStay(t *test
 	require.NoError(t, os.Remove(editedPath))
 	require.NoError(t, os.Remove(foundPath))
 	f.runCopy(0, flags...)
-	require.True(t, fetchDocument[verification](f, 0, "verify", f.destinations[0]).Complete)
+	require.True(t, harness.RequireDocument[verification](f, 0, "verify", f.destinations[0]).Complete)
 }
 
 func TestDeleteExcludedNamesCopiesWhoseReceiptsAreLost(t *testing.T) {
@@ -106,7 +106,7 @@ func TestWithdrawalFromABucketIsInTheSendersRecord(t *testing.T) {
 		[]string{"run1/S2/reads seoul " + first.ID + " copied", "run1/S2/reads seoul " + second.ID + " deleted"},
 		f.listHistory("S2/"),
 	)
-	_, _, err := b.direct.OpenObject(f.ctx, "copy/run1/S2/reads")
+	_, _, err := b.direct.OpenObject(f.Ctx, "copy/run1/S2/reads")
 	require.Error(t, err)
 	b.requireObjects("copy", map[string][]byte{"run1/S1/reads": []byte("first")})
 	source.requireObjects("run", map[string][]byte{"run1/S2/reads": []byte("second")})

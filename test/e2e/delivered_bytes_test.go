@@ -11,14 +11,14 @@ import (
 func TestDeliveredBytesDoNotDecreaseAfterASourceGatewayIsKilled(t *testing.T) {
 	f := newFixture(t)
 	f.writeSourceFile("large", generateBytes(40_000_000))
-	f.startCluster()
+	f.StartCluster()
 	process, job := f.startCopy("--max-cost", "1")
 	f.killNodes(func(node harness.Node) bool { return node.Region == sourceRegion })
-	f.waitUntil("the job stops", func() bool {
+	f.WaitUntil("the job stops", func() bool {
 		previousBytes := job.Destinations[0].BytesDelivered
-		job = fetchDocument[harness.Job](f, 0, "job", "status", job.ID)
+		job = f.GetJob(job.ID)
 		require.GreaterOrEqual(t, job.Destinations[0].BytesDelivered, previousBytes)
 		return job.HasStopped()
 	})
-	f.requireDone(f.waitForJob(process, 0))
+	f.requireDone(f.WaitForJob(process, 0))
 }

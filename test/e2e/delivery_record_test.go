@@ -26,18 +26,16 @@ func (f *fixture) writeSamples(count, size int) {
 
 // readOutput returns the standard output of a command.
 func (f *fixture) readOutput(expectedExitCode int, arguments ...string) string {
-	f.t.Helper()
-	result := f.cli.RunCommand(f.ctx, arguments...)
-	require.Equal(f.t, expectedExitCode, result.ExitCode, result.Stderr)
-	return result.Stdout
+	f.T.Helper()
+	return f.RequireExitCode(expectedExitCode, arguments...).Stdout
 }
 
 func (f *fixture) removeMatches(root, pattern string) {
 	paths, err := filepath.Glob(filepath.Join(root, pattern))
-	require.NoError(f.t, err)
-	require.NotEmpty(f.t, paths)
+	require.NoError(f.T, err)
+	require.NotEmpty(f.T, paths)
 	for _, path := range paths {
-		require.NoError(f.t, os.RemoveAll(path))
+		require.NoError(f.T, os.RemoveAll(path))
 	}
 }
 
@@ -60,10 +58,10 @@ func TestVerifyDetectsTheLossOfTheLastJobsObjectsAndReceipts(t *testing.T) {
 func TestMarkerNamesItsSourceAndTheUnfinishedDelivery(t *testing.T) {
 	f := newFixture(t)
 	f.writeSamples(20, 1_000_000)
-	f.startCluster()
+	f.StartCluster()
 	process, canceled := f.startCopy("--max-cost", "1")
-	f.cli.RunCommand(f.ctx, "job", "cancel", canceled.ID)
-	require.Equal(t, "canceled", f.waitForJob(process, 1).State)
+	f.RunCommand("job", "cancel", canceled.ID)
+	require.Equal(t, "canceled", f.WaitForJob(process, 1).State)
 
 	firstSource := f.source
 	f.source = t.TempDir()
@@ -82,7 +80,7 @@ func TestMarkerNamesItsSourceAndTheUnfinishedDelivery(t *testing.T) {
 
 func TestReportOutlivesLaterJobsAndTheCluster(t *testing.T) {
 	f := newFixture(t)
-	f.startCluster()
+	f.StartCluster()
 	f.writeSourceKeys("a")
 	f.runCopy(0, "--max-cost", "1")
 	f.writeSourceKeys("b")
@@ -113,7 +111,7 @@ func TestReportOutlivesLaterJobsAndTheCluster(t *testing.T) {
 		if _, err := exec.LookPath(check[0]); err != nil {
 			t.Skip(err)
 		}
-		command := exec.CommandContext(f.ctx, check[0], check[1:]...)
+		command := exec.CommandContext(f.Ctx, check[0], check[1:]...)
 		command.Dir = f.destinations[0]
 		output, err := command.CombinedOutput()
 		require.NoError(t, err, "%s", output)
@@ -123,10 +121,10 @@ func TestReportOutlivesLaterJobsAndTheCluster(t *testing.T) {
 func TestReportKeepsAnObjectThatTheSourceLostDuringAPause(t *testing.T) {
 	f := newFixture(t)
 	f.writeSamples(30, 1_000_000)
-	f.startCluster()
+	f.StartCluster()
 	process, job := f.startCopy("--max-cost", "1")
 	var key string
-	f.waitUntil("an object is at both destinations", func() bool {
+	f.WaitUntil("an object is at both destinations", func() bool {
 		first := f.getStatuses(job, 0)
 		second := f.getStatuses(job, 1)
 		for key = range first {
@@ -136,11 +134,11 @@ func TestReportKeepsAnObjectThatTheSourceLostDuringAPause(t *testing.T) {
 		}
 		return false
 	})
-	f.cli.RunCommand(f.ctx, "job", "pause", job.ID)
-	f.waitForJob(process, harness.ExitPaused)
+	f.RunCommand("job", "pause", job.ID)
+	f.WaitForJob(process, harness.ExitPaused)
 	f.removeMatches(f.source, filepath.Dir(key))
 
-	job = fetchDocument[harness.Job](f, 0, "job", "resume", job.ID)
+	job = f.RunJobCommand(0, "job", "resume", job.ID)
 	require.Equal(t, "removed_at_source", f.getStatuses(job, 0)[key])
 	require.Equal(t, map[string]int{"copied": 29, "removed_at_source": 1}, f.getCheckedCounts(job)[0].Counts)
 	require.Equal(t, 30, strings.Count(f.readOutput(0, "job", "report", job.ID, "--format", "b3sum"), "\n"))
@@ -148,7 +146,7 @@ func TestReportKeepsAnObjectThatTheSourceLostDuringAPause(t *testing.T) {
 
 func TestObjectsRemovedAtTheSourceAreNamedAndThenDeleted(t *testing.T) {
 	f := newFixture(t)
-	f.startCluster()
+	f.StartCluster()
 	f.writeSourceKeys("calls.zarr/0", "calls.zarr/1", "calls.zarr/2", "edited", "old/deep/x", "skipped")
 	f.runCopy(0, "--max-cost", "1")
 	ownSource := f.source
@@ -190,7 +188,7 @@ func TestObjectsRemovedAtTheSourceAreNamedAndThenDeleted(t *testing.T) {
 
 func TestKeyDeletedFromBothSidesIsForgottenDespiteLostGateways(t *testing.T) {
 	f := newFixture(t)
-	f.startCluster()
+	f.StartCluster()
 	f.writeSourceKeys("z-deleted")
 	f.runCopy(0, "--max-cost", "1")
 	for _, root := range append([]string{f.source}, f.destinations...) {
@@ -198,19 +196,20 @@ func TestKeyDeletedFromBothSidesIsForgottenDespiteLostGateways(t *testing.T) {
 	}
 	f.writeSamples(20, 1_000_000)
 	job := f.runCopy(0, "--max-cost", "1", "--detach")
-	f.waitUntil("the job runs",
-		func() bool { return fetchDocument[harness.Job](f, 0, "job", "status", job.ID).State != "listing" })
+	f.WaitUntil("the job runs",
+		func() bool { return f.GetJob(job.ID).State != "listing" })
 	f.killNodes(func(node harness.Node) bool { return node.Region == destinationRegions[0] })
-	f.requireDone(fetchDocument[harness.Job](f, 0, "job", "wait", job.ID))
-	require.True(t, fetchDocument[verification](f, 0, "verify", f.destinations[0]).Complete)
+	f.requireDone(f.RunJobCommand(0, "job", "wait", job.ID))
+	require.True(t, harness.RequireDocument[verification](f, 0, "verify", f.destinations[0]).Complete)
 }
 
 // killNodes kills the selected processes of the fixture's cluster, of which there must be at least one.
 func (f *fixture) killNodes(isSelected func(harness.Node) bool) {
-	nodes := slices.DeleteFunc(f.listNodes(), func(node harness.Node) bool { return node.PID <= 0 || !isSelected(node) })
-	require.NotEmpty(f.t, nodes)
+	nodes := slices.DeleteFunc(f.GetStatus().Nodes,
+		func(node harness.Node) bool { return node.PID <= 0 || !isSelected(node) })
+	require.NotEmpty(f.T, nodes)
 	for _, node := range nodes {
-		require.NoError(f.t, syscall.Kill(node.PID, syscall.SIGKILL))
+		require.NoError(f.T, syscall.Kill(node.PID, syscall.SIGKILL))
 	}
 }
 

@@ -15,12 +15,12 @@ import (
 
 func (f *fixture) waitForBottleneck(job harness.Job, expectedKind, expectedText string) {
 	var history []string
-	f.waitUntil("the bottleneck is "+expectedText, func() bool {
-		status := fetchDocument[harness.Job](f, 0, "job", "status", job.ID)
-		require.False(f.t, status.HasStopped())
+	f.WaitUntil("the bottleneck is "+expectedText, func() bool {
+		status := f.GetJob(job.ID)
+		require.False(f.T, status.HasStopped())
 		if len(history) == 0 || history[len(history)-1] != status.Bottleneck {
 			history = append(history, status.Bottleneck)
-			f.t.Logf("after %.1f s: %s", status.ElapsedSeconds, status.Bottleneck)
+			f.T.Logf("after %.1f s: %s", status.ElapsedSeconds, status.Bottleneck)
 		}
 		return status.BottleneckKind == expectedKind && strings.Contains(status.Bottleneck, expectedText)
 	})
@@ -30,9 +30,9 @@ func TestStatusNamesASlowBucket(t *testing.T) {
 	f := newFixture(t)
 	bucket := f.startProxiedBucket("gs")
 	f.destinations[0] = "gs://data/copy"
-	f.cli.Flags = []string{"--profile", "testdata/relay"}
+	f.CLI.Flags = []string{"--profile", "testdata/relay"}
 	limiter := rate.NewLimiter(rate.Limit(units.MB), int(16*units.MB))
-	require.NoError(t, limiter.WaitN(f.ctx, limiter.Burst()))
+	require.NoError(t, limiter.WaitN(f.Ctx, limiter.Burst()))
 	bucket.SetHandler(func(exchange *bucketserver.Exchange) {
 		exchange.Status = http.StatusRequestTimeout
 		if limiter.WaitN(exchange.Request.Context(), len(exchange.RequestBody)) == nil {
@@ -40,7 +40,7 @@ func TestStatusNamesASlowBucket(t *testing.T) {
 		}
 	})
 	f.generateSource(200*units.MB, 1000)
-	f.startCluster()
+	f.StartCluster()
 	f.waitForBottleneck(f.runCopy(0, "--max-cost", "1", "--detach"), "store", "gs://data/copy")
 	limiter.SetLimit(rate.Inf)
 }
@@ -48,7 +48,7 @@ func TestStatusNamesASlowBucket(t *testing.T) {
 func TestStatusAndMetricsNameAQuota(t *testing.T) {
 	f := newFixture(t)
 	f.generateSource(200*units.MB, 400)
-	caller := httpCaller{f: f, address: f.startCluster().Nodes[0].Address, credentialsPEM: f.readStateFile("client.pem")}
+	caller := httpCaller{f: f, address: f.StartCluster().Nodes[0].Address, credentialsPEM: f.readStateFile("client.pem")}
 	f.waitForBottleneck(f.runCopy(0, "--max-cost", "1", "--label", "week=1", "--detach"), "quota", "limit of 2 VMs")
 	metrics := caller.requireStatus(http.StatusOK, "/metrics", "")
 	for _, name := range []string{

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/test/harness"
 )
 
 func TestOtherNamesOfAnAdoptedFileKeepTheirModificationTime(t *testing.T) {
@@ -34,13 +36,13 @@ func TestHardLinkSnapshotDuringAnUploadCostsNoResend(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, stagedPaths, 1)
 	require.NoError(t, os.Link(stagedPaths[0], f.destinations[0]+"-snapshot"))
-	job := f.waitForJob(process, 0)
+	job := f.WaitForJob(process, 0)
 	f.requireDone(job)
 	require.Less(t, f.getInvoice(job).TotalUSD, 1.5*job.AdmittedPlan.CostUSD)
 }
 
 func (f *fixture) runCopyForWarnings() []string {
-	return fetchDocument[struct{ Warnings []string }](f, 0, f.buildCopyArguments("--max-cost", "1")...).Warnings
+	return harness.RequireDocument[struct{ Warnings []string }](f, 0, f.buildCopyArguments("--max-cost", "1")...).Warnings
 }
 
 func TestUnfinishedCopyInTheSourceIsReportedAndItsJobStateSkipped(t *testing.T) {

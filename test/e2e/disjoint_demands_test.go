@@ -11,7 +11,6 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/localcloud/dataset"
 	"github.com/hopcopy/hopcopy/internal/plan/solver"
-	"github.com/hopcopy/hopcopy/test/harness"
 )
 
 func TestDestinationsThatLackDifferentDirectoriesProgressAtOnce(t *testing.T) {
@@ -35,10 +34,10 @@ func TestDestinationsThatLackDifferentDirectoriesProgressAtOnce(t *testing.T) {
 		f.destinations = append(f.destinations, destination)
 		arguments = append(arguments, name+"="+destination)
 	}
-	f.startCluster()
-	job := fetchDocument[harness.Job](f, 0, arguments...)
+	f.StartCluster()
+	job := f.RunJobCommand(0, arguments...)
 	received := map[string]units.Bytes{}
-	f.waitUntil("one destination has most of its directory", func() (isReached bool) {
+	f.WaitUntil("one destination has most of its directory", func() (isReached bool) {
 		clear(received)
 		for _, link := range f.getInvoice(job).Links {
 			received[link.Dst] += units.Bytes(link.Bytes)
@@ -49,7 +48,7 @@ func TestDestinationsThatLackDifferentDirectoriesProgressAtOnce(t *testing.T) {
 	for _, name := range mesh.Names[1:] {
 		require.Greater(t, received[name], directorySize/4, name)
 	}
-	job = fetchDocument[harness.Job](f, 0, "job", "wait", job.ID)
+	job = f.RunJobCommand(0, "job", "wait", job.ID)
 	t.Logf("done in %.1f s against a quote of %.1f s", job.ElapsedSeconds, job.AdmittedPlan.DurationSeconds)
 	f.requireDone(job)
 }

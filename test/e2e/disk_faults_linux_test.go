@@ -16,7 +16,7 @@ func TestDiskFaultWritebackErrorPublishesNoCorruptObject(t *testing.T) {
 	runInMountNamespace(t, func(f *fixture) {
 		f.writeSourceFile("object", generateBytes(96e6))
 		// Parts overlap at this rate, so the sync that gets an error is often not that of the lost part.
-		f.cli.Flags = append(f.cli.Flags, "--scale", "20")
+		f.CLI.Flags = append(f.CLI.Flags, "--scale", "20")
 		// A reboot empties the page cache, so the read-back finds a lost part even if its error was missed.
 		if wasRebooted := f.copyThroughWritebackErrors(); wasRebooted {
 			f.copyThroughWritebackErrors()
@@ -27,10 +27,10 @@ func TestDiskFaultWritebackErrorPublishesNoCorruptObject(t *testing.T) {
 // copyThroughWritebackErrors copies to a new volume whose pool fills five times, and checks the copy on the device.
 func (f *fixture) copyThroughWritebackErrors() (wasRebooted bool) {
 	v := f.mountVolume()
-	f.startCluster()
+	f.StartCluster()
 	for poolSize := 32 * units.MiB; poolSize <= 80*units.MiB; poolSize += 12 * units.MiB {
 		v.resizePool(poolSize)
-		require.Contains(f.t, f.runCopy(4, "--max-cost", "1", "--retry-for", "1s").Reason, f.destinations[0])
+		require.Contains(f.T, f.runCopy(4, "--max-cost", "1", "--retry-for", "1s").Reason, f.destinations[0])
 	}
 	v.resizePool(2 * volumeBytes)
 	wasRebooted = v.rebootIfReadOnly()
@@ -49,10 +49,10 @@ func TestDiskFaultPowerLossAfterDoneLosesNothing(t *testing.T) {
 				f.generateSource(4*units.MB, 200)
 				arguments := f.buildCopyArguments("--max-cost", "1")
 				arguments[3] = destinationRegions[0] + "=file://" + f.destinations[0] + "?sync=" + syncMode
-				job := fetchDocument[harness.Job](f, 0, arguments...)
+				job := f.RunJobCommand(0, arguments...)
 				v.cutPower()
 				f.requireDone(job)
-				fetchDocument[verification](f, 0, "verify", f.destinations[0])
+				harness.RequireDocument[verification](f, 0, "verify", f.destinations[0])
 			})
 		})
 	}
@@ -69,8 +69,8 @@ func TestDiskFaultSyncStallPublishesNothingAndTheJobRecovers(t *testing.T) {
 			share.syncGate.Lock()
 			defer share.syncGate.Unlock()
 			stallEnd := job.ElapsedSeconds + 2*job.AdmittedPlan.DurationSeconds
-			f.waitUntil("the stall has lasted twice the planned duration", func() bool {
-				job = fetchDocument[harness.Job](f, 0, "job", "status", job.ID)
+			f.WaitUntil("the stall has lasted twice the planned duration", func() bool {
+				job = f.GetJob(job.ID)
 				require.Equal(t, "running", job.State, job.Reason)
 				return job.ElapsedSeconds > stallEnd
 			})
@@ -78,7 +78,7 @@ func TestDiskFaultSyncStallPublishesNothingAndTheJobRecovers(t *testing.T) {
 			require.NoFileExists(t, filepath.Join(f.destinations[0], "object"))
 			require.NoError(t, syscall.Kill(f.findGateway(destinationRegions[0]).PID, syscall.SIGKILL))
 		}()
-		f.requireDone(f.waitForJob(process, 0))
+		f.requireDone(f.WaitForJob(process, 0))
 	})
 }
 
@@ -93,9 +93,9 @@ func TestDiskFaultPowerLossKeepsNoReceiptOfUnsyncedContent(t *testing.T) {
 		f.runProgram("truncate", "--reference", adoptedPath, copyPath)
 		f.runProgram("dd", "conv=notrunc", "if="+adoptedPath, "of="+copyPath)
 		f.runProgram("touch", "--reference", adoptedPath, copyPath)
-		f.startCluster()
+		f.StartCluster()
 		f.runCopy(0, "--max-cost", "1", "--detach")
-		f.waitUntil("the adopted object has a receipt", func() bool {
+		f.WaitUntil("the adopted object has a receipt", func() bool {
 			paths, err := filepath.Glob(filepath.Join(f.destinations[0], ".hopcopy/receipts/*/*"))
 			require.NoError(t, err)
 			if len(paths) > 0 {

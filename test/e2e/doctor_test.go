@@ -11,6 +11,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/backend"
 	"github.com/hopcopy/hopcopy/test/bucketserver"
+	"github.com/hopcopy/hopcopy/test/harness"
 )
 
 func TestDoctorPrintsAPolicyThatPassesItsChecks(t *testing.T) {
@@ -25,15 +26,15 @@ func TestDoctorPrintsAPolicyThatPassesItsChecks(t *testing.T) {
 	runDoctor := func(policy string, expectedExitCode int) (cause, leastGrant string) {
 		section, _ := f.formatRestrictedRemote(server, "partner", policy)
 		f.writeRemotes(section + "url = s3://data/copy")
-		checks := fetchDocument[document](f, expectedExitCode, "doctor",
+		checks := harness.RequireDocument[document](f, expectedExitCode, "doctor",
 			"--json", sourceRegion+"="+f.source, "s3://data/copy").Checks
 		return checks[len(checks)-1].Error, checks[len(checks)-1].LeastGrant
 	}
 	cause, policy := runDoctor(backend.DescribeLeastGrant("s3://data/other", server.Address, store.Settings{}, true), 1)
 	require.Contains(t, cause, "s3:ListBucket")
-	fetchDocument[document](f, 1, "doctor", "--json")
+	harness.RequireDocument[document](f, 1, "doctor", "--json")
 	runDoctor(policy, 0)
-	require.Len(t, fetchDocument[document](f, 0, "doctor", "--json").Checks, 3)
+	require.Len(t, harness.RequireDocument[document](f, 0, "doctor", "--json").Checks, 3)
 }
 
 func TestNegotiatedPricesApplyToQuotesAndInvoices(t *testing.T) {
@@ -47,18 +48,18 @@ func TestNegotiatedPricesApplyToQuotesAndInvoices(t *testing.T) {
 	type plan struct {
 		CostUSD float64 `json:"cost_usd"`
 	}
-	listed := fetchDocument[plan](f, 0, arguments...)
-	require.Less(t, fetchDocument[plan](f, 0, append(arguments, "--prices", path)...).CostUSD, listed.CostUSD-50)
+	listed := harness.RequireDocument[plan](f, 0, arguments...)
+	require.Less(t, harness.RequireDocument[plan](f, 0, append(arguments, "--prices", path)...).CostUSD, listed.CostUSD-50)
 	f.destinations = f.destinations[:1]
 	job := f.runCopy(0, "--max-cost", "1", "--strategy", "direct", "--prices", path)
 	f.requireDone(job)
-	require.True(t, slices.ContainsFunc(fetchDocument[struct {
+	require.True(t, slices.ContainsFunc(harness.RequireDocument[struct {
 		Links []struct{ Bytes, USD float64 }
 	}](f, 0, "cluster", "invoice", "--job", job.ID).Links, func(link struct{ Bytes, USD float64 }) bool {
 		return link.Bytes > 5e6 && link.USD/link.Bytes*1e9 < 0.0011
 	}))
 
 	require.NoError(t, os.WriteFile(path, []byte("src,usd_per_gb\namazon:*,0.001\n"), 0o644))
-	require.Contains(t, f.cli.RunCommand(f.ctx, append(arguments, "--prices", path)...).Stderr,
+	require.Contains(t, f.RunCommand(append(arguments, "--prices", path)...).Stderr,
 		`no link matches src "amazon:*"`)
 }

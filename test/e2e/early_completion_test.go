@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
-	"github.com/hopcopy/hopcopy/test/harness"
 )
 
 func TestDestinationThatCompletesEarlyIsOwnedUntilItsJobEnds(t *testing.T) {
@@ -15,19 +14,19 @@ func TestDestinationThatCompletesEarlyIsOwnedUntilItsJobEnds(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newSeparationFixture(t)
 			f.changeRegionLinks(destinationRegions[1], "--cut")
-			job := fetchDocument[harness.Job](f, 0, f.buildCopyArguments("--max-cost=2", "--detach")...)
-			f.waitUntil("the first destination is complete", func() bool {
-				return len(fetchDocument[harness.Job](f, 0, "job", "status", job.ID).FindEvents("destination_done")) > 0
+			job := f.RunJobCommand(0, f.buildCopyArguments("--max-cost=2", "--detach")...)
+			f.WaitUntil("the first destination is complete", func() bool {
+				return len(f.GetJob(job.ID).FindEvents("destination_done")) > 0
 			})
 			ownerPath := filepath.Join(f.destinations[0], receipt.OwnerPath)
 			require.FileExists(t, ownerPath)
 
 			if isCanceled {
-				fetchDocument[harness.Job](f, 0, "job", "cancel", job.ID)
+				f.RunJobCommand(0, "job", "cancel", job.ID)
 			}
 			f.changeRegionLinks(destinationRegions[1], "--heal")
-			f.waitUntil("the job has ended", func() bool {
-				state := fetchDocument[harness.Job](f, 0, "job", "status", job.ID).State
+			f.WaitUntil("the job has ended", func() bool {
+				state := f.GetJob(job.ID).State
 				return state == "done" || state == "canceled"
 			})
 			require.NoFileExists(t, ownerPath)

@@ -22,7 +22,7 @@ func TestOneServerUnderTwoEndpointsInTwoRegionsKeepsTheSource(t *testing.T) {
 	for key, content := range objects {
 		f.writeSourceFile(key, content)
 	}
-	f.startCluster()
+	f.StartCluster()
 	f.copyLocations(0, sourceRegion+"="+f.source, sourceRegion+"=first:data/run")
 
 	for _, paths := range [][2]string{{"run", "run/sub"}, {"run", "run/new"}, {"run", "run"}, {"run/sub", "run"}} {
@@ -52,7 +52,7 @@ func TestAliasAboveTheSourceIsRefusedIfTheSourceCannotReadIt(t *testing.T) {
 	f.writeSourceFile("key", []byte("outer"))
 	f.writeSourceFile("sub/key", []byte("inner"))
 	source := sourceRegion + "=restricted:data/run/sub"
-	f.startCluster()
+	f.StartCluster()
 	f.copyLocations(0, sourceRegion+"="+f.source, source)
 
 	require.Contains(t, f.copyLocations(1, source, "azure:east=alias:data/run").Reason, "may contain the source")

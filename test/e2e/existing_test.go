@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/test/bucketserver"
+	"github.com/hopcopy/hopcopy/test/harness"
 )
 
 // isDataWrite reports whether a request to S3 writes below "run", but not to its metadata directory.
@@ -34,7 +35,7 @@ func (f *fixture) createObjectsAfterListing(existing map[string][]byte) proxiedB
 		_, key, _ := strings.Cut(e.Request.URL.Path, "/run/")
 		if content, isExisting := existing[key]; isExisting && isDataWrite(e) {
 			create, _ := createdKeys.LoadOrStore(key, sync.OnceFunc(func() {
-				assert.NoError(f.t, destination.direct.PutObject(f.ctx, "run/"+key, content, nil))
+				assert.NoError(f.T, destination.direct.PutObject(f.Ctx, "run/"+key, content, nil))
 			}))
 			create.(func())()
 		}
@@ -66,7 +67,7 @@ func TestSkipDefersBucketObjectsCreatedAfterTheListing(t *testing.T) {
 
 	job := f.copyLocations(0, arguments...)
 	var deferredKeys []string
-	for _, object := range fetchDocument[jobReport](f, 0, "job", "report", job.ID).Objects {
+	for _, object := range harness.RequireDocument[jobReport](f, 0, "job", "report", job.ID).Objects {
 		if object.Status == "deferred" {
 			deferredKeys = append(deferredKeys, object.Key)
 		}

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/test/bucketserver"
-	"github.com/hopcopy/hopcopy/test/harness"
 )
 
 func TestFailoverDoesNotReadTheSpendLimitRecordOfEachFinishedJob(t *testing.T) {
@@ -17,7 +16,7 @@ func TestFailoverDoesNotReadTheSpendLimitRecordOfEachFinishedJob(t *testing.T) {
 	f := newFixture(t)
 	f.writeSourceKeys("key")
 	workStore := f.startProxiedBucket("s3")
-	f.startCluster("--coordinators", "3", "--work-store", "s3://data/work")
+	f.StartCluster("--coordinators", "3", "--work-store", "s3://data/work")
 	for range jobCount {
 		f.runCopy(0, "--max-cost", "1")
 	}
@@ -29,7 +28,7 @@ func TestFailoverDoesNotReadTheSpendLimitRecordOfEachFinishedJob(t *testing.T) {
 		e.ForwardRequest()
 	})
 	f.signalLeader(syscall.SIGKILL)
-	require.Len(t, fetchDocument[harness.JobList](f, 0, "job", "list").Jobs, jobCount)
+	require.Len(t, f.ListJobs(), jobCount)
 	// The limit records of the last jobs may have been in flight when the leader died.
 	require.Less(t, readCount.Load(), int64(jobCount/2))
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/test/harness"
 )
 
 func TestEachDestinationReportsItsOwnCauseOfAFailedKey(t *testing.T) {
@@ -14,10 +16,10 @@ func TestEachDestinationReportsItsOwnCauseOfAFailedKey(t *testing.T) {
 	require.NoError(t, os.MkdirAll(filepath.Join(f.destinations[0], "run/key/lane"), 0o755))
 	require.NoError(t, os.MkdirAll(f.destinations[1], 0o755))
 	require.NoError(t, os.WriteFile(filepath.Join(f.destinations[1], "run"), nil, 0o644))
-	f.startCluster()
+	f.StartCluster()
 	job := f.runCopy(1, "--max-cost", "1")
 	for index, expected := range []string{"the key is a directory", "a parent of the key is a file"} {
-		report := fetchDocument[struct{ Objects []struct{ Cause string } }](f, 0,
+		report := harness.RequireDocument[struct{ Objects []struct{ Cause string } }](f, 0,
 			"job", "report", job.ID, "--destination", f.destinations[index])
 		require.Len(t, report.Objects, 1)
 		require.Contains(t, report.Objects[0].Cause, expected)

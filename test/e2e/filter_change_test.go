@@ -10,7 +10,7 @@ import (
 
 func TestShiftedDestinationFiltersSendNoKey(t *testing.T) {
 	f := newFixture(t)
-	f.startCluster()
+	f.StartCluster()
 	f.writeSourceKeys("a/secret", "b/secret")
 	buildFlags := func(filters ...string) []string {
 		flags := []string{"--max-cost", "1"}
@@ -57,7 +57,7 @@ func TestJobAtAnotherRootOfARestrictedPartnerNeedsAFilter(t *testing.T) {
 			f.copyLocations(0, append(f.formatRootPair(testCase.restrictedPrefix), "--destination-filter", filter)...)
 			switch testCase.lostRecord {
 			case "cluster":
-				f.cli.StateDirectory = t.TempDir()
+				f.CLI.StateDirectory = t.TempDir()
 			case "partner":
 				require.NoError(t, os.RemoveAll(filepath.Join(f.destinations[0], testCase.restrictedPrefix, ".hopcopy")))
 			}

@@ -2,15 +2,12 @@
 package e2e
 
 import (
-	"context"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -25,7 +22,6 @@ const (
 	relayRegion  = "aws:relay"
 	// binaryVariable names a built binary to test.
 	binaryVariable = "HOPCOPY_TEST_BINARY"
-	pollInterval   = 100 * time.Millisecond
 )
 
 var (
@@ -39,61 +35,31 @@ func TestMain(m *testing.M) {
 }
 
 type fixture struct {
-	t            *testing.T
-	ctx          context.Context
-	cli          harness.CLI
+	harness.Fixture
 	source       string
 	destinations []string
 }
 
 func newFixture(t *testing.T) *fixture {
 	t.Parallel()
-	root := t.TempDir()
-	f := &fixture{
-		t: t, ctx: harness.NewTestContext(t),
-		cli: harness.CLI{
-			Binary: binaryPath, StateDirectory: filepath.Join(root, "state"), Flags: []string{"--profile", "testdata/relay"},
-		},
-		source:       filepath.Join(root, "source"),
-		destinations: []string{filepath.Join(root, "west"), filepath.Join(root, "east")},
-	}
+	f := &fixture{Fixture: harness.NewFixture(t, binaryPath, harness.TestTimeout)}
+	f.UseLocalCluster()
+	f.CLI.Flags = []string{"--profile", "testdata/relay"}
+	f.source = f.JoinPath("source")
+	f.destinations = []string{f.JoinPath("west"), f.JoinPath("east")}
 	require.NoError(t, os.Mkdir(f.source, 0o755))
-	t.Cleanup(func() {
-		err := f.cli.StopCluster()
-		printLogsOnFailure(t, f.cli.StateDirectory)
-		require.NoError(t, err)
-	})
 	return f
-}
-
-func printLogsOnFailure(t *testing.T, stateDirectory string) {
-	_ = filepath.WalkDir(stateDirectory, func(path string, _ fs.DirEntry, _ error) error {
-		if filepath.Ext(path) == ".log" {
-			harness.PrintLogOnFailure(t, filepath.Base(path), path)
-		}
-		return nil
-	})
-}
-
-func fetchDocument[Document any](f *fixture, expectedExitCode int, arguments ...string) Document {
-	f.t.Helper()
-	return harness.RequireDocument[Document](f.ctx, f.t, f.cli, expectedExitCode, arguments...)
-}
-
-func (f *fixture) startCluster(flags ...string) harness.Status {
-	f.t.Helper()
-	return fetchDocument[harness.Status](f, 0, append([]string{"cluster", "up", "--detach"}, flags...)...)
 }
 
 func (f *fixture) generateSource(size units.Bytes, objectCount int) {
 	spec := dataset.Spec{Seed: 7, TotalBytes: size, ObjectCount: objectCount, Content: dataset.ContentBinary}
-	require.NoError(f.t, dataset.Generate(f.source, spec))
+	require.NoError(f.T, dataset.Generate(f.source, spec))
 }
 
 func (f *fixture) writeSourceFile(key string, content []byte) string {
 	path := filepath.Join(f.source, key)
-	require.NoError(f.t, os.MkdirAll(filepath.Dir(path), 0o755))
-	require.NoError(f.t, os.WriteFile(path, content, 0o644))
+	require.NoError(f.T, os.MkdirAll(filepath.Dir(path), 0o755))
+	require.NoError(f.T, os.WriteFile(path, content, 0o644))
 	return path
 }
 
@@ -106,66 +72,50 @@ func (f *fixture) buildCopyArguments(flags ...string) []string {
 }
 
 func (f *fixture) runCopy(expectedExitCode int, flags ...string) harness.Job {
-	f.t.Helper()
-	return fetchDocument[harness.Job](f, expectedExitCode, f.buildCopyArguments(flags...)...)
+	f.T.Helper()
+	return f.RunJobCommand(expectedExitCode, f.buildCopyArguments(flags...)...)
 }
 
 // startCopy returns once a fifth of the bytes have been delivered to the first destination.
 func (f *fixture) startCopy(flags ...string) (*harness.Process, harness.Job) {
-	process := f.cli.StartCommand(f.ctx, f.buildCopyArguments(flags...)...)
+	process := f.StartCommand(f.buildCopyArguments(flags...)...)
 	var jobs []harness.Job
-	f.waitUntil("the job delivers data", func() bool {
-		if len(f.listNodes()) == 0 {
+	f.WaitUntil("the job delivers data", func() bool {
+		if len(f.GetStatus().Nodes) == 0 {
 			return false
 		}
-		jobs = fetchDocument[harness.JobList](f, 0, "job", "list").Jobs
+		jobs = f.ListJobs()
 		return len(jobs) == 1 && jobs[0].State != "listing" &&
 			(jobs[0].State != "running" || jobs[0].Destinations[0].BytesDelivered > jobs[0].BytesTotal/5)
 	})
-	require.Equal(f.t, "running", jobs[0].State, jobs[0].Reason)
+	require.Equal(f.T, "running", jobs[0].State, jobs[0].Reason)
 	return process, jobs[0]
 }
 
-func (f *fixture) waitForJob(process *harness.Process, expectedExitCode int) harness.Job {
-	f.t.Helper()
-	job, err := harness.DecodeResult[harness.Job](process.WaitForResult(), expectedExitCode)
-	require.NoError(f.t, err)
-	return job
-}
-
-func (f *fixture) waitUntil(description string, condition func() bool) {
-	f.t.Helper()
-	harness.WaitUntil(f.ctx, f.t, pollInterval, description, condition)
-}
-
-func (f *fixture) listNodes() []harness.Node {
-	return fetchDocument[harness.Status](f, 0, "cluster", "status").Nodes
-}
-
 func (f *fixture) findGateway(region string) harness.Node {
-	nodes := f.listNodes()
+	nodes := f.GetStatus().Nodes
 	index := slices.IndexFunc(nodes, func(node harness.Node) bool { return node.Region == region && node.PID > 0 })
-	require.GreaterOrEqual(f.t, index, 0, "no gateway in %s", region)
+	require.GreaterOrEqual(f.T, index, 0, "no gateway in %s", region)
 	return nodes[index]
 }
 
 func (f *fixture) getInvoice(job harness.Job) harness.Invoice {
-	return fetchDocument[harness.Invoice](f, 0, "cluster", "invoice", "--job", job.ID)
+	return harness.RequireDocument[harness.Invoice](f, 0, "cluster", "invoice", "--job", job.ID)
 }
 
 func (f *fixture) requireWithinCap(job harness.Job) {
-	f.t.Helper()
-	require.NoError(f.t, job.CheckBill(f.getInvoice(job).TotalUSD))
+	f.T.Helper()
+	require.NoError(f.T, job.CheckBill(f.getInvoice(job).TotalUSD))
 }
 
 // requireDone checks the job's counts, its bill, and every byte of both copies.
 func (f *fixture) requireDone(job harness.Job) {
-	f.t.Helper()
-	require.Equal(f.t, "done", job.State, job.Reason)
+	f.T.Helper()
+	require.Equal(f.T, "done", job.State, job.Reason)
 	for index, destination := range job.Destinations {
-		require.Equal(f.t, job.ObjectsTotal, destination.ObjectsVerified)
-		require.Equal(f.t, job.BytesTotal, destination.BytesVerified)
-		require.NoError(f.t, dataset.CompareTrees(f.source, f.destinations[index]))
+		require.Equal(f.T, job.ObjectsTotal, destination.ObjectsVerified)
+		require.Equal(f.T, job.BytesTotal, destination.BytesVerified)
+		require.NoError(f.T, dataset.CompareTrees(f.source, f.destinations[index]))
 	}
 	f.requireWithinCap(job)
 }
@@ -174,10 +124,10 @@ func (f *fixture) requireDone(job harness.Job) {
 func (f *fixture) readInodes() (inodes []string) {
 	for _, destination := range f.destinations {
 		paths, err := filepath.Glob(filepath.Join(destination, "lane*/*/*"))
-		require.NoError(f.t, err)
+		require.NoError(f.T, err)
 		for _, path := range paths {
 			info, err := os.Stat(path)
-			require.NoError(f.t, err)
+			require.NoError(f.T, err)
 			inodes = append(inodes, fmt.Sprint(path, ":", info.Sys().(*syscall.Stat_t).Ino))
 		}
 	}
@@ -186,11 +136,11 @@ func (f *fixture) readInodes() (inodes []string) {
 
 // acquireLock holds a lock of the cluster, as another command or a node would.
 func (f *fixture) acquireLock(name string) *os.File {
-	directory := filepath.Join(f.cli.StateDirectory, "run")
-	require.NoError(f.t, os.MkdirAll(directory, 0o700))
+	directory := filepath.Join(f.CLI.StateDirectory, "run")
+	require.NoError(f.T, os.MkdirAll(directory, 0o700))
 	lock, err := os.Create(filepath.Join(directory, name))
-	require.NoError(f.t, err)
-	f.t.Cleanup(func() { lock.Close() })
-	require.NoError(f.t, syscall.Flock(int(lock.Fd()), syscall.LOCK_EX))
+	require.NoError(f.T, err)
+	f.T.Cleanup(func() { lock.Close() })
+	require.NoError(f.T, syscall.Flock(int(lock.Fd()), syscall.LOCK_EX))
 	return lock
 }

@@ -23,7 +23,7 @@ func TestDeleteKeepsCopiesBelowADanglingLink(t *testing.T) {
 				require.NoError(t, os.WriteFile(rulesPath, []byte("+ run1/\n+ run2/\n- **\n"), 0o644))
 				flags[len(flags)-1] = "1=" + rulesPath
 			}
-			f.startCluster()
+			f.StartCluster()
 			f.runCopy(0, flags...)
 			require.NoError(t, os.RemoveAll(volume))
 			require.Contains(t, f.runCopy(1, flags...).Reason, "run1")
@@ -37,7 +37,7 @@ func TestLinkIntoTheDestinationFailsTheJobBeforeAnyDeletion(t *testing.T) {
 	f.destinations = f.destinations[:1]
 	f.writeSourceKeys("run1/calls.vcf", "other")
 	flags := []string{"--max-cost", "1", "--copy-links", "--delete"}
-	f.startCluster()
+	f.StartCluster()
 	f.runCopy(0, flags...)
 	require.NoError(t, os.RemoveAll(filepath.Join(f.source, "run1")))
 	link := filepath.Join(f.source, "saved")

@@ -26,17 +26,17 @@ func TestDeletionKeepsAnEqualObjectThatAnotherProgramWroteDuringAJob(t *testing.
 				url = remote
 			}
 			copyAndDelete := func(url string) harness.Job {
-				return fetchDocument[harness.Job](f, 0,
+				return f.RunJobCommand(0,
 					"cp", "aws:source="+f.source, "gcp:west="+url, "--max-cost", "1", "--delete")
 			}
 			f.writeSourceKeys("kept")
-			f.startCluster()
+			f.StartCluster()
 			jobID := copyAndDelete(url).ID
 			f.writeSourceKeys("foreign")
 			if scheme == "" { // The file comes from another destination, with its extended attributes.
 				otherCopy := t.TempDir()
 				copyAndDelete(otherCopy)
-				require.NoError(t, exec.CommandContext(f.ctx, "cp", "-a", filepath.Join(otherCopy, "foreign"), remote).Run())
+				require.NoError(t, exec.CommandContext(f.Ctx, "cp", "-a", filepath.Join(otherCopy, "foreign"), remote).Run())
 			} else {
 				f.runRclone("copy", filepath.Join(f.source, "foreign"), remote)
 			}

@@ -13,7 +13,7 @@ import (
 // because it also sends run-a/reads.
 func TestFileReplacesADirectoryThatALaterSegmentDeletes(t *testing.T) {
 	f := newSingleDestinationFixture(t)
-	f.startCluster()
+	f.StartCluster()
 	f.writeSourceKeys("run-a", "run/reads")
 	f.runCopy(0, "--max-cost", "1")
 	f.removeMatches(f.source, "run*")
@@ -28,7 +28,7 @@ func TestFileReplacesADirectoryThatALaterSegmentDeletes(t *testing.T) {
 
 func TestNameThatNoDeletionFreesFailsAfterTheDeletions(t *testing.T) {
 	f := newSingleDestinationFixture(t)
-	f.startCluster()
+	f.StartCluster()
 	f.writeSourceKeys("run/reads")
 	f.runCopy(0, "--max-cost", "1")
 	f.editCopy("run/notes", "partner")
@@ -42,7 +42,7 @@ func TestNameThatNoDeletionFreesFailsAfterTheDeletions(t *testing.T) {
 
 func TestDeletionKeepsTheTimeOfADeliveredEmptyDirectory(t *testing.T) {
 	f := newSingleDestinationFixture(t)
-	f.startCluster()
+	f.StartCluster()
 	f.writeSourceKeys("kept", "run/DONE", "run/lane/reads", "run/reads")
 	flags := []string{"--max-cost", "1", "--publish-last", "DONE"}
 	f.runCopy(0, flags...)

@@ -35,26 +35,26 @@ type faultyShare struct {
 
 // mountShare serves the content of the directory at path, which is created if needed, through share.
 func (f *fixture) mountShare(path string, share *faultyShare) {
-	require.NoError(f.t, os.MkdirAll(path, 0o755))
-	require.NoError(f.t, os.Rename(path, path+"-backing"))
+	require.NoError(f.T, os.MkdirAll(path, 0o755))
+	require.NoError(f.T, os.Rename(path, path+"-backing"))
 	f.serveShare(path+"-backing", path, share)
 }
 
 // serveShare mounts the directory backing at path through share. It creates both if needed.
 func (f *fixture) serveShare(backing, path string, share *faultyShare) {
-	require.NoError(f.t, os.MkdirAll(backing, 0o755))
-	require.NoError(f.t, os.MkdirAll(path, 0o755))
+	require.NoError(f.T, os.MkdirAll(backing, 0o755))
+	require.NoError(f.T, os.MkdirAll(path, 0o755))
 	root, err := fs.NewLoopbackRoot(backing)
-	require.NoError(f.t, err)
+	require.NoError(f.T, err)
 	options := &fs.Options{MountOptions: fuse.MountOptions{DirectMountStrict: true, DisableReadDirPlus: true}}
 	share.RawFileSystem = fs.NewNodeFS(root, options)
 	server, err := fuse.NewServer(share, path, &options.MountOptions)
 	if err != nil {
-		f.t.Skip("cannot mount a FUSE file system:", err)
+		f.T.Skip("cannot mount a FUSE file system:", err)
 	}
 	go server.Serve()
-	f.t.Cleanup(func() { require.NoError(f.t, syscall.Unmount(path, syscall.MNT_DETACH)) })
-	require.NoError(f.t, server.WaitMount())
+	f.T.Cleanup(func() { require.NoError(f.T, syscall.Unmount(path, syscall.MNT_DETACH)) })
+	require.NoError(f.T, server.WaitMount())
 }
 
 func (s *faultyShare) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {

@@ -22,9 +22,10 @@ type historyRow struct {
 
 // listHistory returns the key, the partner, the job and the status of each row.
 func (f *fixture) listHistory(arguments ...string) (rows []string) {
-	for _, row := range fetchDocument[struct{ Deliveries []historyRow }](f, 0, append([]string{"history"}, arguments...)...).Deliveries {
-		require.Len(f.t, row.Blake3, 64)
-		require.NotEmpty(f.t, row.Time)
+	for _, row := range harness.RequireDocument[struct{ Deliveries []historyRow }](f, 0, append([]string{"history"},
+		arguments...)...).Deliveries {
+		require.Len(f.T, row.Blake3, 64)
+		require.NotEmpty(f.T, row.Time)
 		rows = append(rows, strings.Join([]string{row.Key, row.Partner, row.JobID, row.Status}, " "))
 	}
 	return rows
@@ -50,19 +51,19 @@ func forgeReceipts(t *testing.T, directory string, forge func(*receipt.Receipt))
 
 func TestSenderKeepsTheProofOfEachDelivery(t *testing.T) {
 	f := newFixture(t)
-	require.Contains(t, f.cli.RunCommand(f.ctx, "history", "**").Stderr, "neither a work store nor an exported history")
-	f.startCluster()
+	require.Contains(t, f.RunCommand("history", "**").Stderr, "neither a work store nor an exported history")
+	f.StartCluster()
 	const formulaKey = "=run\x1b[2J"
 	f.writeSourceKeys("run/S1/old", "run/S1/reads", "run/S2/reads", formulaKey)
 	path := f.writeDeliveryFile("delete = true", `["+ S1/", "- **"]`)
-	first := fetchDocument[harness.Job](f, 0, "cp", "--delivery", path)
+	first := f.RunJobCommand(0, "cp", "--delivery", path)
 	require.NoError(t, os.Remove(filepath.Join(f.source, "run/S1/old")))
 	f.writeSourceKeys("run/S2/new")
-	second := fetchDocument[harness.Job](f, 0, "cp", "--delivery", path)
+	second := f.RunJobCommand(0, "cp", "--delivery", path)
 
 	readReports := func() (reports []string) {
 		for _, job := range []harness.Job{first, second} {
-			result := f.cli.RunCommand(f.ctx, "job", "report", job.ID, "--format", "csv")
+			result := f.RunCommand("job", "report", job.ID, "--format", "csv")
 			require.Zero(t, result.ExitCode, result.Stderr)
 			table, err := csv.NewReader(strings.NewReader(result.Stdout)).ReadAll()
 			require.NoError(t, err)
@@ -85,7 +86,7 @@ func TestSenderKeepsTheProofOfEachDelivery(t *testing.T) {
 	}
 	require.Equal(t, reports, readReports())
 
-	require.NoError(t, f.cli.StopCluster())
+	require.NoError(t, f.CLI.StopCluster())
 	require.Equal(t, []string{
 		"run/S1/old ghent " + first.ID + " copied", "run/S1/old seoul " + first.ID + " copied",
 		"run/S1/old ghent " + second.ID + " deleted", "run/S1/old seoul " + second.ID + " deleted",
@@ -98,37 +99,37 @@ func TestSenderKeepsTheProofOfEachDelivery(t *testing.T) {
 	)
 	require.Empty(t, f.listHistory("S2/", "--partner", "seoul"))
 	require.Empty(t, f.listHistory("**", "--since", "2200-01-01"))
-	require.Contains(t, f.cli.RunCommand(f.ctx, "history", "=*", "--format", "csv").Stdout, "\n'=run\\x1b[2J,ghent,")
-	require.Contains(t, f.cli.RunCommand(f.ctx, "history", "=*").Stdout, `ghent  "=run\x1b[2J"`)
+	require.Contains(t, f.RunCommand("history", "=*", "--format", "csv").Stdout, "\n'=run\\x1b[2J,ghent,")
+	require.Contains(t, f.RunCommand("history", "=*").Stdout, `ghent  "=run\x1b[2J"`)
 	for _, arguments := range [][]string{{"a//b"}, {""}, {"**", "--since", "yesterday"}, {"**", "--format", "xml"}} {
-		require.Equal(t, 2, f.cli.RunCommand(f.ctx, append([]string{"history"}, arguments...)...).ExitCode, arguments)
+		require.Equal(t, 2, f.RunCommand(append([]string{"history"}, arguments...)...).ExitCode, arguments)
 	}
 }
 
 func TestSharesAddUpAndAPartnersReportHidesTheOthers(t *testing.T) {
 	f := newFixture(t)
-	f.startCluster()
+	f.StartCluster()
 	f.writeSourceFile("S1/reads", make([]byte, 1000))
 	f.writeSourceFile("S2/private", make([]byte, 76543))
 	path := f.writeDeliveryFile(`label = ["for=ghent"]`, `["+ S1/", "- **"]`)
-	job := fetchDocument[harness.Job](f, 0, "cp", "--delivery", path)
+	job := f.RunJobCommand(0, "cp", "--delivery", path)
 	ghent, seoul := job.Destinations[0].CostUSD, job.Destinations[1].CostUSD
 	require.InDelta(t, job.SpentUSD, ghent+seoul, 1e-12)
 	require.Greater(t, ghent, 10*seoul)
 	require.Positive(t, seoul)
 
-	spend := fetchDocument[struct{ Destinations []harness.Destination }](f, 0, "cluster", "spend")
+	spend := harness.RequireDocument[struct{ Destinations []harness.Destination }](f, 0, "cluster", "spend")
 	costsByPartner := map[string]float64{}
 	for _, share := range spend.Destinations {
 		costsByPartner[share.Partner] += share.CostUSD
 	}
 	require.InDeltaMapValues(t, map[string]float64{"ghent": ghent, "seoul": seoul}, costsByPartner, 2e-9)
 
-	shown := fetchDocument[harness.Job](f, 0, "job", "report", job.ID, "--destination", "seoul")
+	shown := f.RunJobCommand(0, "job", "report", job.ID, "--destination", "seoul")
 	require.Equal(t, []float64{seoul, seoul}, []float64{shown.SpentUSD, shown.Destinations[0].CostUSD})
 	require.Equal(t, []int64{1, 1000}, []int64{shown.ObjectsTotal, shown.BytesTotal})
 	for _, flags := range []string{"--json", "--format=text", "--format=bill", "--format=csv", "--format=jsonl"} {
-		result := f.cli.RunCommand(f.ctx, "job", "report", job.ID, "--destination", "seoul", flags)
+		result := f.RunCommand("job", "report", job.ID, "--destination", "seoul", flags)
 		require.Contains(t, result.Stdout, "seoul")
 		for _, hidden := range []string{"ghent", destinationRegions[0], f.destinations[0], "S2/", "omitted", "other dest"} {
 			require.NotContains(t, result.Stdout, hidden, flags)
@@ -138,7 +139,7 @@ func TestSharesAddUpAndAPartnersReportHidesTheOthers(t *testing.T) {
 
 func TestSendersRecordIdentifiesCopiesWhoseReceiptsAreLost(t *testing.T) {
 	f := newFixture(t)
-	f.startCluster()
+	f.StartCluster()
 	f.destinations = f.destinations[:1]
 	f.writeSourceKeys("edited", "resized", "same-size")
 	f.runCopy(0, "--max-cost", "1")
@@ -155,13 +156,13 @@ func TestSendersRecordIdentifiesCopiesWhoseReceiptsAreLost(t *testing.T) {
 
 func TestReportOfOneDestinationExplainsAFailureAtAnother(t *testing.T) {
 	f := newFixture(t)
-	f.startCluster()
+	f.StartCluster()
 	f.writeSourceFile("reads", []byte("content"))
 	require.NoError(t, os.MkdirAll(f.destinations[1], 0o755))
 	require.NoError(t, os.WriteFile(filepath.Join(f.destinations[1], "reads"), []byte("the partner's own"), 0o644))
 	job := f.runCopy(1, "--max-cost", "1")
 	for index, expectedReason := range []string{"^no object failed at this destination", "^$"} {
-		shown := fetchDocument[harness.Job](f, 0, "job", "report", job.ID, "--destination", destinationRegions[index])
+		shown := f.RunJobCommand(0, "job", "report", job.ID, "--destination", destinationRegions[index])
 		require.Equal(t, "failed", shown.State)
 		require.Regexp(t, expectedReason, shown.Reason)
 	}

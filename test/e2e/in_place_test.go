@@ -35,10 +35,10 @@ func (f *fixture) writeInPlaceFiles(destinations ...string) string {
 		fmt.Fprintf(&list, "%x  %s\n", md5.Sum(content), formatInPlaceKey(index))
 	}
 	for _, destination := range destinations {
-		require.NoError(f.t, os.CopyFS(destination, os.DirFS(f.source)))
+		require.NoError(f.T, os.CopyFS(destination, os.DirFS(f.source)))
 	}
-	path := filepath.Join(f.t.TempDir(), "md5sums")
-	require.NoError(f.t, os.WriteFile(path, []byte(list.String()), 0o600))
+	path := filepath.Join(f.T.TempDir(), "md5sums")
+	require.NoError(f.T, os.WriteFile(path, []byte(list.String()), 0o600))
 	return path
 }
 
@@ -50,7 +50,7 @@ func TestSegmentTasksAdoptCopiesWhileAnotherDestinationIsSentTo(t *testing.T) {
 		require.NoError(t, os.Remove(filepath.Join(f.destinations[1], key)))
 	}
 	require.NoError(t, os.Chmod(filepath.Join(f.source, formatInPlaceKey(35)), 0o600))
-	dryRun := f.cli.RunCommand(f.ctx, f.buildCopyArguments("--max-cost", "1", "--dry-run")...)
+	dryRun := f.RunCommand(f.buildCopyArguments("--max-cost", "1", "--dry-run")...)
 	require.Contains(t, dryRun.Stdout, "include hashing 38")
 
 	job := f.runCopy(0, "--max-cost", "1", "--existing", "replace")
@@ -63,7 +63,8 @@ func TestSegmentTasksAdoptCopiesWhileAnotherDestinationIsSentTo(t *testing.T) {
 	}
 	for _, destination := range f.destinations {
 		requireMode(t, 0o600, filepath.Join(destination, formatInPlaceKey(35)))
-		require.EqualValues(t, job.ObjectsTotal, fetchDocument[verification](f, 0, "verify", destination).ObjectsVerified)
+		require.EqualValues(t, job.ObjectsTotal, harness.RequireDocument[verification](f, 0, "verify",
+			destination).ObjectsVerified)
 	}
 }
 
@@ -134,14 +135,14 @@ func TestAdoptionSendsNothingAfterKillsOfHashingGateways(t *testing.T) {
 	f := newFixture(t)
 	f.writeInPlaceFiles(f.destinations...)
 	inodes := f.readInodes()
-	f.startCluster()
+	f.StartCluster()
 	process, _ := f.startCopy("--max-cost", "1")
-	for _, node := range f.listNodes() {
+	for _, node := range f.GetStatus().Nodes {
 		if strings.HasPrefix(node.ID, harness.GatewayPrefix) && node.Region != destinationRegions[1] {
-			f.cli.SignalProcess(node.PID, syscall.SIGKILL)
+			f.CLI.SignalProcess(node.PID, syscall.SIGKILL)
 		}
 	}
-	job := f.waitForJob(process, 0)
+	job := f.WaitForJob(process, 0)
 	f.requireDone(job)
 	require.Zero(t, job.Destinations[0].ObjectsNeeded+job.Destinations[1].ObjectsNeeded)
 	require.Equal(t, inodes, f.readInodes())
@@ -149,11 +150,11 @@ func TestAdoptionSendsNothingAfterKillsOfHashingGateways(t *testing.T) {
 }
 
 func (f *fixture) limitStoreReads(rate units.Gbps) {
-	network, err := profile.LoadOrBuiltin(f.cli.Flags[1])
-	require.NoError(f.t, err)
-	f.cli.Flags[1] = f.t.TempDir()
+	network, err := profile.LoadOrBuiltin(f.CLI.Flags[1])
+	require.NoError(f.T, err)
+	f.CLI.Flags[1] = f.T.TempDir()
 	limited := network.EditRegions(func(region *profile.Region) { region.StoreRead.Bandwidth = rate })
-	require.NoError(f.t, limited.Save(f.cli.Flags[1]))
+	require.NoError(f.T, limited.Save(f.CLI.Flags[1]))
 }
 
 func TestSentinelOfAnotherToolIsWithdrawnBeforeItsDirectoryChanges(t *testing.T) {
@@ -177,7 +178,7 @@ func TestRequiredCostIsPartialWhileCopiesAreUncompared(t *testing.T) {
 	job := f.runCopy(harness.ExitRefused, "--max-cost", "0.002")
 	require.Contains(t, job.Reason, "too low for the cheapest plan")
 	require.True(t, job.IsCostPartial)
-	require.Contains(t, f.cli.RunCommand(f.ctx, "job", "status", job.ID).Stdout, "not compared yet")
+	require.Contains(t, f.RunCommand("job", "status", job.ID).Stdout, "not compared yet")
 }
 
 func TestChecksumThatFailsInASegmentTaskWithdrawsTheSentinel(t *testing.T) {

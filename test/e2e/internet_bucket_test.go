@@ -14,13 +14,13 @@ func TestLocalCloudChargesTheDownloadFromADistantBucket(t *testing.T) {
 	const downloadUSD = sizeBytes * internetUSDPerGB / 1e9
 	f, proxy := newProxiedSourceFixture(t, map[string][]byte{"reads": generateBytes(sizeBytes)})
 	// The endpoint is not a loopback address, but its requests stay on loopback through HTTP_PROXY.
-	f.cli.Environment = append(f.cli.Environment, "AWS_ENDPOINT_URL=http://s3.test", "HTTP_PROXY=http://"+proxy.Address)
+	f.CLI.Environment = append(f.CLI.Environment, "AWS_ENDPOINT_URL=http://s3.test", "HTTP_PROXY=http://"+proxy.Address)
 	// The link to relayRegion costs a fraction of the internet price.
 	arguments := []string{"cp", "--json", sourceRegion + "=" + f.source, relayRegion + "=" + f.destinations[0]}
-	refused := fetchDocument[harness.Job](f, harness.ExitRefused,
+	refused := f.RunJobCommand(harness.ExitRefused,
 		append(arguments, "--max-cost", harness.FormatNumber(downloadUSD))...)
 
-	result := f.cli.RunCommand(f.ctx, append(arguments, "--max-cost", harness.FormatNumber(refused.RequiredCostUSD))...)
+	result := f.RunCommand(append(arguments, "--max-cost", harness.FormatNumber(refused.RequiredCostUSD))...)
 	job, err := harness.DecodeResult[harness.Job](result, 0)
 	require.NoError(t, err)
 	require.Contains(t, result.Stderr, "runs on this machine")

@@ -21,9 +21,9 @@ func TestUnrelatedCopyDoesNotContinueAStoppedJob(t *testing.T) {
 			require.NoError(t, process.Process.Signal(signal))
 			require.NotZero(t, process.WaitForResult().ExitCode)
 
-			fetchDocument[harness.Job](f, 0, "cp", sourceRegion+"="+t.TempDir(), relayRegion+"="+t.TempDir(),
+			f.RunJobCommand(0, "cp", sourceRegion+"="+t.TempDir(), relayRegion+"="+t.TempDir(),
 				"--max-cost", "1")
-			stopped = fetchDocument[harness.Job](f, harness.ExitPaused, "job", "wait", stopped.ID)
+			stopped = f.RunJobCommand(harness.ExitPaused, "job", "wait", stopped.ID)
 			require.Less(t, stopped.Destinations[0].BytesVerified, stopped.BytesTotal)
 		})
 	}
@@ -32,19 +32,19 @@ func TestUnrelatedCopyDoesNotContinueAStoppedJob(t *testing.T) {
 func TestJobOfAStoppedClusterCanBePaused(t *testing.T) {
 	f := newFixture(t)
 	f.writeSourceKeys("a")
-	f.startCluster()
-	require.NoError(t, f.cli.ChangeLink(f.ctx, sourceRegion, destinationRegions[0], "--rate-factor", "0.001"))
+	f.StartCluster()
+	require.NoError(t, f.CLI.ChangeLink(f.Ctx, sourceRegion, destinationRegions[0], "--rate-factor", "0.001"))
 	f.writeSourceFile("large", generateBytes(80e6))
 	id := f.runCopy(0, "--max-cost", "1", "--detach").ID
-	require.NoError(t, f.cli.StopCluster())
-	require.Equal(t, "paused", fetchDocument[harness.Job](f, 0, "job", "pause", id).State)
+	require.NoError(t, f.CLI.StopCluster())
+	require.Equal(t, "paused", f.RunJobCommand(0, "job", "pause", id).State)
 }
 
 func TestSignalEndsTheReadOfAList(t *testing.T) {
 	f := newFixture(t)
 	path := filepath.Join(t.TempDir(), "list")
 	require.NoError(t, syscall.Mkfifo(path, 0o600))
-	process := f.cli.StartCommand(f.ctx, f.buildCopyArguments("--max-cost", "1", "--files-from", path)...)
+	process := f.StartCommand(f.buildCopyArguments("--max-cost", "1", "--files-from", path)...)
 	writer, err := os.OpenFile(path, os.O_WRONLY, 0)
 	require.NoError(t, err)
 	defer writer.Close()
@@ -55,6 +55,6 @@ func TestSignalEndsTheReadOfAList(t *testing.T) {
 func TestEndlessBlankListIsRefused(t *testing.T) {
 	f := newFixture(t)
 	arguments := f.buildCopyArguments("--max-cost", "1", "--files-from", "/dev/zero")
-	failure := fetchDocument[struct{ Error string }](f, 2, arguments...)
+	failure := harness.RequireDocument[struct{ Error string }](f, 2, arguments...)
 	require.Contains(t, failure.Error, "blank lines")
 }

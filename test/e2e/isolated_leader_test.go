@@ -6,26 +6,25 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
-	"github.com/hopcopy/hopcopy/test/harness"
 )
 
 func newReplicatedFixture(t *testing.T) *fixture {
 	f := newFixture(t)
 	f.destinations = f.destinations[:1]
 	f.generateSource(12*units.MB, 40)
-	f.startCluster("--coordinators", "3")
+	f.StartCluster("--coordinators", "3")
 	return f
 }
 
 // cutCoordinators cuts either the leader or the followers off from regions.
 func (f *fixture) cutCoordinators(isLeader bool, regions ...string) {
-	for _, node := range f.listNodes() {
+	for _, node := range f.GetStatus().Nodes {
 		if node.Role != "coordinator" || node.Leader != isLeader {
 			continue
 		}
 		for _, region := range regions {
-			require.NoError(f.t, f.cli.ChangeLink(f.ctx, node.ID, region, "--cut"))
-			require.NoError(f.t, f.cli.ChangeLink(f.ctx, region, node.ID, "--cut"))
+			require.NoError(f.T, f.CLI.ChangeLink(f.Ctx, node.ID, region, "--cut"))
+			require.NoError(f.T, f.CLI.ChangeLink(f.Ctx, region, node.ID, "--cut"))
 		}
 	}
 }
@@ -34,14 +33,14 @@ func TestLeaderThatNoGatewayReachesYieldsToAPeer(t *testing.T) {
 	f := newReplicatedFixture(t)
 	process, _ := f.startCopy("--max-cost", "1", "--strategy", "direct")
 	f.cutCoordinators(true, sourceRegion, destinationRegions[0])
-	f.requireDone(f.waitForJob(process, 0))
+	f.requireDone(f.WaitForJob(process, 0))
 }
 
 func TestLeaderThatOneEndpointCannotReachYieldsToAPeerThatAllReach(t *testing.T) {
 	f := newReplicatedFixture(t)
 	process, _ := f.startCopy("--max-cost", "1", "--strategy", "direct", "--retry-for", "20s")
 	f.cutCoordinators(true, sourceRegion)
-	f.requireDone(f.waitForJob(process, 0))
+	f.requireDone(f.WaitForJob(process, 0))
 }
 
 // Each transfer of the leadership would restart the job's timeout.
@@ -50,5 +49,5 @@ func TestJobPausesIfNoCoordinatorReachesAllEndpoints(t *testing.T) {
 	f.cutCoordinators(true, sourceRegion)
 	f.cutCoordinators(false, destinationRegions[0])
 	arguments := f.buildCopyArguments("--max-cost", "1", "--strategy", "direct", "--retry-for", "20s")
-	require.Equal(t, "paused", fetchDocument[harness.Job](f, 4, arguments...).State)
+	require.Equal(t, "paused", f.RunJobCommand(4, arguments...).State)
 }

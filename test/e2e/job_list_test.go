@@ -15,13 +15,13 @@ func TestJobListFiltersAndPages(t *testing.T) {
 	}
 	f := newFixture(t)
 	f.writeSourceKeys("key")
-	f.startCluster()
+	f.StartCluster()
 	ids := []string{
 		f.runCopy(0, "--max-cost", "1").ID, f.runCopy(3, "--max-cost", "0.0000001").ID,
 		f.runCopy(0, "--max-cost", "1", "--label", "week=2").ID,
 	}
 	requireJobs := func(expectedIDs []string, flags ...string) (nextPageToken string) {
-		listed := fetchDocument[page](f, 0, append([]string{"job", "list"}, flags...)...)
+		listed := harness.RequireDocument[page](f, 0, append([]string{"job", "list"}, flags...)...)
 		require.Len(t, listed.Jobs, len(expectedIDs), flags)
 		for index, job := range listed.Jobs {
 			require.Equal(t, expectedIDs[index], job.ID, flags)
@@ -36,6 +36,6 @@ func TestJobListFiltersAndPages(t *testing.T) {
 	token := requireJobs(ids[1:], "--limit", "2")
 	require.Empty(t, requireJobs(ids[:1], "--limit", "2", "--page-token", token))
 	for _, flag := range []string{"--state=finished", "--since=yesterday", "--limit=0", "--page-token=x"} {
-		require.Contains(t, fetchDocument[map[string]any](f, 2, "job", "list", flag)["error"], "expected")
+		require.Contains(t, harness.RequireDocument[map[string]any](f, 2, "job", "list", flag)["error"], "expected")
 	}
 }

@@ -24,7 +24,7 @@ func TestSentinelThatSpansSegmentsIsDeferredAndWithdrawnWithItsDirectory(t *test
 	f.writeSourceKeys("running/reads")
 	flags := []string{"--max-cost", "1", "--publish-last", "Done"}
 	deferringFlags := append([]string{"--min-age", "1h"}, flags...)
-	f.startCluster()
+	f.StartCluster()
 	job := f.runCopy(0, deferringFlags...)
 	f.requirePublishedFiles("finished/Done", "finished/reads")
 	require.Equal(t, "deferred", f.getStatuses(job, 0)["running/Done"])

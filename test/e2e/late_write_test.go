@@ -39,7 +39,7 @@ func TestLateOwnerRecordDoesNotLockTheDestination(t *testing.T) {
 			f.writeSourceKeys("key")
 			f.copyLocations(0, sourceRegion+"="+f.source, bucket.formatLocation("copy/run"))
 			require.Equal(t, http.StatusOK, replayWrite())
-			f.cli.StateDirectory = t.TempDir()
+			f.CLI.StateDirectory = t.TempDir()
 			f.copyLocations(0, sourceRegion+"="+f.source, bucket.formatLocation(prefix))
 		})
 	}

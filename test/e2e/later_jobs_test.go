@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/test/harness"
 )
 
 func TestJobFromAnotherSourceKeepsTheReceiptOfALostObject(t *testing.T) {
@@ -28,12 +30,12 @@ func TestLostObjectIsMissingAfterAJobWithoutDeliverOnce(t *testing.T) {
 	f := newFixture(t)
 	f.destinations = f.destinations[:1]
 	f.writeSourceKeys("lost")
-	f.startCluster()
+	f.StartCluster()
 	f.runCopy(0, "--max-cost", "1", "--deliver-once")
 	f.runCopy(0, "--max-cost", "1")
 	f.removeMatches(f.destinations[0], "lost")
 	require.Equal(t, []objectStatus{{Key: "lost", Status: "missing"}},
-		fetchDocument[verification](f, 1, "verify", f.destinations[0]).Problems)
+		harness.RequireDocument[verification](f, 1, "verify", f.destinations[0]).Problems)
 }
 
 func TestPrivateDirectoryReachesTheCopyIfItsFirstKeyIsNotUpdated(t *testing.T) {
@@ -52,7 +54,7 @@ func TestPrivateDirectoryReachesTheCopyIfItsFirstKeyIsNotUpdated(t *testing.T) {
 				require.NoError(t, os.Chtimes(f.writeSourceFile(key, []byte("old")), time.Time{}, time.Now().Add(-2*time.Hour)))
 			}
 			flags := append([]string{"--max-cost", "1"}, test.flags...)
-			f.startCluster()
+			f.StartCluster()
 			f.runCopy(0, flags...)
 			test.changeFirstKey(f)
 			require.NoError(t, os.Chmod(filepath.Join(f.source, "run"), 0o700))

@@ -40,7 +40,7 @@ func TestPartnersLinkAtTheDestinationRootIsRefused(t *testing.T) {
 	require.NoError(t, os.RemoveAll(f.destinations[0]))
 	require.NoError(t, os.Symlink(otherCopy, f.destinations[0]))
 	require.NoError(t, os.Lchown(f.destinations[0], 4242, 4242))
-	result := f.cli.RunCommand(f.ctx, f.buildCopyArguments("--max-cost", "1")...)
+	result := f.RunCommand(f.buildCopyArguments("--max-cost", "1")...)
 	require.NotZero(t, result.ExitCode)
 	require.Contains(t, result.Stderr, "of user 4242")
 	require.NoFileExists(t, filepath.Join(otherCopy, "file"))

@@ -49,17 +49,17 @@ func TestThirtyTwoDestinationsGetTheirSubsetsAlthoughAGatewayDies(t *testing.T) 
 		f.destinations = append(f.destinations, filepath.Join(filepath.Dir(f.source), fmt.Sprint("copy", index)))
 		arguments = append(arguments, fmt.Sprint("d", index/8, "=", f.destinations[index]))
 	}
-	f.startCluster()
-	refused := f.cli.RunCommand(f.ctx, append(arguments, "d0="+t.TempDir())...)
+	f.StartCluster()
+	refused := f.RunCommand(append(arguments, "d0="+t.TempDir())...)
 	require.Equal(t, 2, refused.ExitCode)
 	require.Contains(t, refused.Stderr, "the job has 33 destinations, expected 1 to 32")
 
-	job := fetchDocument[harness.Job](f, 0, append(arguments, "--detach")...)
-	f.waitUntil("the last region receives data", func() bool {
+	job := f.RunJobCommand(0, append(arguments, "--detach")...)
+	f.WaitUntil("the last region receives data", func() bool {
 		return sumLinkBytes(f.getInvoice(job), relayRegion, "d3") > totalSize/10
 	})
 	require.NoError(t, syscall.Kill(f.findGateway("d3").PID, syscall.SIGKILL))
-	job = fetchDocument[harness.Job](f, 0, "job", "wait", job.ID)
+	job = f.RunJobCommand(0, "job", "wait", job.ID)
 	require.Equal(t, "done", job.State, job.Reason)
 	f.requireWithinCap(job)
 	for index, destination := range job.Destinations {

@@ -22,18 +22,18 @@ import (
 func (f *fixture) mapTmpfsSource(size int) []byte {
 	var fileSystem unix.Statfs_t
 	if unix.Statfs("/dev/shm", &fileSystem) != nil || fileSystem.Type != unix.TMPFS_MAGIC {
-		f.t.Skip("/dev/shm is no tmpfs")
+		f.T.Skip("/dev/shm is no tmpfs")
 	}
 	directory, err := os.MkdirTemp("/dev/shm", "hopcopy-test-")
-	require.NoError(f.t, err)
-	f.t.Cleanup(func() { require.NoError(f.t, os.RemoveAll(directory)) })
+	require.NoError(f.T, err)
+	f.T.Cleanup(func() { require.NoError(f.T, os.RemoveAll(directory)) })
 	f.source = filepath.Join(directory, "source")
 	file, err := os.OpenFile(f.writeSourceFile("mapped", make([]byte, size)), os.O_RDWR, 0)
-	require.NoError(f.t, err)
+	require.NoError(f.T, err)
 	defer file.Close()
 	mapping, err := unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-	require.NoError(f.t, err)
-	f.t.Cleanup(func() { require.NoError(f.t, unix.Munmap(mapping)) })
+	require.NoError(f.T, err)
+	f.T.Cleanup(func() { require.NoError(f.T, unix.Munmap(mapping)) })
 	copy(mapping, generateBytes(size))
 	return mapping
 }
@@ -53,7 +53,7 @@ func TestFileOnTmpfsThatIsEditedThroughAMappingDuringTheJobFailsByName(t *testin
 		t.Run(name, func(t *testing.T) {
 			f := newSingleDestinationFixture(t)
 			mapping := f.mapTmpfsSource(size)
-			ctx, cancel := context.WithCancel(f.ctx)
+			ctx, cancel := context.WithCancel(f.Ctx)
 			var editor sync.WaitGroup
 			defer editor.Wait()
 			defer cancel()

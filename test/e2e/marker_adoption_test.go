@@ -11,6 +11,6 @@ func TestDirectoryMarkerWithoutAReceiptIsNotOtherContent(t *testing.T) {
 	f := newFixture(t)
 	source, destination := f.startProxiedBucket("gs"), f.startProxiedBucket("s3")
 	source.putObjects(map[string][]byte{"lane/": nil, "lane/key": []byte("ACGT")})
-	require.NoError(t, destination.direct.PutObject(f.ctx, "copy/lane/", nil, nil))
+	require.NoError(t, destination.direct.PutObject(f.Ctx, "copy/lane/", nil, nil))
 	f.copyLocations(0, source.formatLocation("run"), destination.formatLocation("copy"), "--existing", "fail")
 }

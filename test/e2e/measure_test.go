@@ -12,16 +12,16 @@ import (
 
 func TestMeasuredProfileShowsASlowedLinkWithinTheCap(t *testing.T) {
 	f := newFixture(t)
-	f.startCluster()
-	require.NoError(t, f.cli.ChangeLink(f.ctx, sourceRegion, relayRegion, "--rate-factor", "0.2"))
+	f.StartCluster()
+	require.NoError(t, f.CLI.ChangeLink(f.Ctx, sourceRegion, relayRegion, "--rate-factor", "0.2"))
 	output := filepath.Join(t.TempDir(), "measured")
 	arguments := []string{"profile", "measure", "--allow-region", "aws:*", "--output", output, "--max-cost"}
 
-	maxCost := fetchDocument[harness.Plan](f, 3, append(arguments, "0.000001")...).MinCostUSD
-	spent := fetchDocument[harness.Job](f, 0, append(arguments, harness.FormatNumber(maxCost))...).SpentUSD
-	require.LessOrEqual(t, fetchDocument[harness.Invoice](f, 0, "cluster", "invoice").TotalUSD, spent)
+	maxCost := harness.RequireDocument[harness.Plan](f, 3, append(arguments, "0.000001")...).MinCostUSD
+	spent := f.RunJobCommand(0, append(arguments, harness.FormatNumber(maxCost))...).SpentUSD
+	require.LessOrEqual(t, harness.RequireDocument[harness.Invoice](f, 0, "cluster", "invoice").TotalUSD, spent)
 	require.LessOrEqual(t, spent, maxCost)
-	require.InDelta(t, spent, fetchDocument[harness.Invoice](f, 0, "cluster", "spend").TotalUSD, 1e-9)
+	require.InDelta(t, spent, harness.RequireDocument[harness.Invoice](f, 0, "cluster", "spend").TotalUSD, 1e-9)
 
 	measured, err := profile.Load(output)
 	require.NoError(t, err)

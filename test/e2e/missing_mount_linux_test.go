@@ -10,13 +10,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/internal/job/identity"
+	"github.com/hopcopy/hopcopy/test/harness"
 )
 
 // removeMountRecords removes the records of the source's mounts from all stores below root.
 func (f *fixture) removeMountRecords(root string) {
-	require.NoError(f.t, filepath.WalkDir(root, func(path string, entry fs.DirEntry, _ error) error {
+	require.NoError(f.T, filepath.WalkDir(root, func(path string, entry fs.DirEntry, _ error) error {
 		if entry != nil && entry.IsDir() && entry.Name() == identity.MountDirectory {
-			require.NoError(f.t, os.RemoveAll(path))
+			require.NoError(f.T, os.RemoveAll(path))
 			return fs.SkipDir
 		}
 		return nil
@@ -25,14 +26,14 @@ func (f *fixture) removeMountRecords(root string) {
 
 func (f *fixture) deleteAndListWarnings(flags ...string) []string {
 	arguments := f.buildCopyArguments(append(flags, "--max-cost", "1", "--delete")...)
-	return fetchDocument[struct{ Warnings []string }](f, 0, arguments...).Warnings
+	return harness.RequireDocument[struct{ Warnings []string }](f, 0, arguments...).Warnings
 }
 
 func (f *fixture) requireCopiesExist(keys ...string) {
-	f.t.Helper()
+	f.T.Helper()
 	for _, destination := range f.destinations {
 		for _, key := range keys {
-			require.FileExists(f.t, filepath.Join(destination, key))
+			require.FileExists(f.T, filepath.Join(destination, key))
 		}
 	}
 }
@@ -45,30 +46,30 @@ func TestDeletionKeepsTheCopiesOfAMountWhoseMountPointHasEntriesOrIsRemoved(t *t
 		disk := f.moveBehindMount(filepath.Join(f.source, "media/disk"))
 		f.moveBehindMount(filepath.Join(f.source, "outer"))
 		inner := removableMount{t, t.TempDir(), filepath.Join(f.source, "outer/inner")}
-		require.NoError(f.t, os.WriteFile(filepath.Join(inner.backing, "fourth"), nil, 0o644))
+		require.NoError(f.T, os.WriteFile(filepath.Join(inner.backing, "fourth"), nil, 0o644))
 		f.bindDirectory(inner.backing, inner.point)
 		f.requireDone(f.runCopy(0, "--max-cost", "1"))
 
 		for _, mount := range []removableMount{share, disk, inner} {
 			mount.detach()
-			require.NoError(f.t, os.RemoveAll(mount.point))
+			require.NoError(f.T, os.RemoveAll(mount.point))
 		}
 		f.writeSourceKeys("share/stray")
 		f.removeMatches(f.source, "removed")
 		f.removeMatches(f.source, "outer/removed")
-		require.Len(f.t, f.deleteAndListWarnings(), 3)
+		require.Len(f.T, f.deleteAndListWarnings(), 3)
 		f.requireCopiesExist(append(keys, "share/stray")...)
-		require.NoFileExists(f.t, filepath.Join(f.destinations[0], "removed"))
-		require.NoFileExists(f.t, filepath.Join(f.destinations[0], "outer/removed"))
+		require.NoFileExists(f.T, filepath.Join(f.destinations[0], "removed"))
+		require.NoFileExists(f.T, filepath.Join(f.destinations[0], "outer/removed"))
 
 		for _, mount := range []removableMount{share, disk, inner} {
-			require.NoError(f.t, os.MkdirAll(mount.point, 0o755))
+			require.NoError(f.T, os.MkdirAll(mount.point, 0o755))
 			mount.attach()
 		}
 		f.removeMatches(f.source, "share/first")
-		require.Empty(f.t, f.deleteAndListWarnings())
+		require.Empty(f.T, f.deleteAndListWarnings())
 		f.requireCopiesExist(keys[1:]...)
-		require.NoFileExists(f.t, filepath.Join(f.destinations[0], "share/first"))
+		require.NoFileExists(f.T, filepath.Join(f.destinations[0], "share/first"))
 	})
 }
 
@@ -80,10 +81,10 @@ func TestDestinationsAndTheWorkStoreEachRecordAMount(t *testing.T) {
 		mount.detach()
 		defer mount.attach()
 
-		f.removeMountRecords(f.cli.StateDirectory)
+		f.removeMountRecords(f.CLI.StateDirectory)
 		warnings := f.deleteAndListWarnings()
-		require.Len(f.t, warnings, 1)
-		require.Contains(f.t, warnings[0], `--delete keeps "share/first"`)
+		require.Len(f.T, warnings, 1)
+		require.Contains(f.T, warnings[0], `--delete keeps "share/first"`)
 		f.requireCopiesExist("share/first")
 
 		mount.attach()
@@ -93,7 +94,7 @@ func TestDestinationsAndTheWorkStoreEachRecordAMount(t *testing.T) {
 		for _, destination := range f.destinations {
 			f.removeMountRecords(destination)
 		}
-		require.Len(f.t, f.deleteAndListWarnings(), 1)
+		require.Len(f.T, f.deleteAndListWarnings(), 1)
 		f.requireCopiesExist("share/first")
 	})
 }
@@ -105,10 +106,10 @@ func TestDestinationRecordsAMountWhoseCopiesAreUnchanged(t *testing.T) {
 		f.runCopy(0, "--max-cost", "1")
 		f.removeMountRecords(filepath.Dir(f.source))
 		f.runCopy(0, "--max-cost", "1")
-		f.removeMountRecords(f.cli.StateDirectory)
+		f.removeMountRecords(f.CLI.StateDirectory)
 		mount.detach()
 		defer mount.attach()
-		require.Len(f.t, f.deleteAndListWarnings(), 1)
+		require.Len(f.T, f.deleteAndListWarnings(), 1)
 		f.requireCopiesExist("share/first")
 	})
 }
@@ -123,28 +124,28 @@ func TestDeletionKeepsCopiesWithoutAMountRecordUntilTheMountsAreConfirmed(t *tes
 		f.removeMatches(f.source, "removed")
 		f.writeSourceKeys("added")
 		warnings := f.deleteAndListWarnings()
-		require.Len(f.t, warnings, len(f.destinations))
-		require.Regexp(f.t, `^--delete keeps "removed" .* once with --confirm-mounts$`, warnings[0])
+		require.Len(f.T, warnings, len(f.destinations))
+		require.Regexp(f.T, `^--delete keeps "removed" .* once with --confirm-mounts$`, warnings[0])
 
 		f.removeMatches(f.source, "added")
 		statuses := f.getStatuses(f.runCopy(0, "--max-cost", "1", "--delete"), 0)
-		require.Equal(f.t, "deleted", statuses["added"], "its job has a record")
-		require.Equal(f.t, "removed_at_source", statuses["share/first"])
+		require.Equal(f.T, "deleted", statuses["added"], "its job has a record")
+		require.Equal(f.T, "removed_at_source", statuses["share/first"])
 		f.requireCopiesExist("removed", "share/first")
 
 		mount.attach()
-		require.Empty(f.t, f.deleteAndListWarnings("--confirm-mounts"))
-		require.NoFileExists(f.t, filepath.Join(f.destinations[0], "removed"))
+		require.Empty(f.T, f.deleteAndListWarnings("--confirm-mounts"))
+		require.NoFileExists(f.T, filepath.Join(f.destinations[0], "removed"))
 
 		mount.detach()
 		defer mount.attach()
-		f.removeMountRecords(f.cli.StateDirectory)
+		f.removeMountRecords(f.CLI.StateDirectory)
 		f.removeMatches(f.source, "removed-later")
 		warnings = f.deleteAndListWarnings()
-		require.Len(f.t, warnings, 1)
-		require.Contains(f.t, warnings[0], "which was a mount point")
+		require.Len(f.T, warnings, 1)
+		require.Contains(f.T, warnings[0], "which was a mount point")
 		f.requireCopiesExist("share/first")
-		require.NoFileExists(f.t, filepath.Join(f.destinations[0], "removed-later"))
+		require.NoFileExists(f.T, filepath.Join(f.destinations[0], "removed-later"))
 	})
 }
 
@@ -155,22 +156,22 @@ func TestConfirmationOfMountsCoversNeitherADryRunNorAnotherSelection(t *testing.
 		f.removeMountRecords(filepath.Dir(f.source))
 		f.removeMatches(f.source, "first")
 		f.removeMatches(f.source, "other/third")
-		require.Empty(f.t, f.deleteAndListWarnings("--confirm-mounts", "--dry-run"))
-		require.Empty(f.t, f.deleteAndListWarnings("--confirm-mounts", "--exclude", "/other/"))
+		require.Empty(f.T, f.deleteAndListWarnings("--confirm-mounts", "--dry-run"))
+		require.Empty(f.T, f.deleteAndListWarnings("--confirm-mounts", "--exclude", "/other/"))
 		f.removeMatches(f.source, "second")
-		require.Empty(f.t, f.deleteAndListWarnings("--exclude", "/other/"))
-		require.NoFileExists(f.t, filepath.Join(f.destinations[0], "second"))
+		require.Empty(f.T, f.deleteAndListWarnings("--exclude", "/other/"))
+		require.NoFileExists(f.T, filepath.Join(f.destinations[0], "second"))
 
-		require.Len(f.t, f.deleteAndListWarnings(), len(f.destinations))
+		require.Len(f.T, f.deleteAndListWarnings(), len(f.destinations))
 		f.requireCopiesExist("other/third")
 	})
 }
 
 func TestDeletionKeepsTheCopiesOfEachReleaseUntilTheMountsAreConfirmed(t *testing.T) {
 	runForEachRelease(t, func(t *testing.T, f releasedFixture) {
-		f.destinations = []string{filepath.Join(f.root, "complete")}
-		f.cli.Flags = []string{"--profile", "testdata/relay"}
-		f.cli.StateDirectory += "-new"
+		f.destinations = []string{filepath.Join(f.archiveRoot, "complete")}
+		f.CLI.Flags = []string{"--profile", "testdata/relay"}
+		f.CLI.StateDirectory += "-new"
 		f.truncateLargeFiles()
 		f.removeMatches(f.source, "directory/unchanged")
 		warnings := strings.Join(f.deleteAndListWarnings(), "\n")
@@ -194,7 +195,7 @@ func TestDeletionKeepsTheCopiesOfAMissingMountThatHoldsTheSource(t *testing.T) {
 		mount.detach()
 		defer mount.attach()
 		f.writeSourceKeys("stray")
-		require.Len(f.t, f.deleteAndListWarnings(), 1)
+		require.Len(f.T, f.deleteAndListWarnings(), 1)
 		f.requireCopiesExist("first", "run/second", "stray")
 	})
 }
@@ -203,12 +204,12 @@ func TestDeletionKeepsTheCopiesOfALinkToAMissingMountThatIsExcluded(t *testing.T
 	runInUserNamespace(t, 0, func(f *fixture) {
 		f.writeSourceKeys("kept", "nas/first")
 		mount := f.moveBehindMount(filepath.Join(f.source, "nas"))
-		require.NoError(f.t, os.Symlink("nas", filepath.Join(f.source, "current")))
+		require.NoError(f.T, os.Symlink("nas", filepath.Join(f.source, "current")))
 		flags := []string{"--max-cost", "1", "--copy-links", "--delete", "--exclude", "/nas/"}
 		f.runCopy(0, flags...)
 		mount.detach()
 		defer mount.attach()
-		require.Contains(f.t, f.runCopy(1, flags...).Reason, `"current/"`)
+		require.Contains(f.T, f.runCopy(1, flags...).Reason, `"current/"`)
 		f.requireCopiesExist("current/first")
 	})
 }
@@ -216,23 +217,23 @@ func TestDeletionKeepsTheCopiesOfALinkToAMissingMountThatIsExcluded(t *testing.T
 func TestDeletionKeepsTheCopiesOfAMissingLinkedMount(t *testing.T) {
 	runInUserNamespace(t, 0, func(f *fixture) {
 		f.writeSourceKeys("kept")
-		mount := f.moveBehindMount(filepath.Join(f.t.TempDir(), "share"))
-		require.NoError(f.t, os.WriteFile(filepath.Join(mount.point, "first"), nil, 0o644))
-		require.NoError(f.t, os.Symlink(mount.point, filepath.Join(f.source, "link")))
-		require.NoError(f.t, os.Symlink(filepath.Dir(mount.point), filepath.Join(f.source, "parent")))
+		mount := f.moveBehindMount(filepath.Join(f.T.TempDir(), "share"))
+		require.NoError(f.T, os.WriteFile(filepath.Join(mount.point, "first"), nil, 0o644))
+		require.NoError(f.T, os.Symlink(mount.point, filepath.Join(f.source, "link")))
+		require.NoError(f.T, os.Symlink(filepath.Dir(mount.point), filepath.Join(f.source, "parent")))
 		f.runCopy(0, "--max-cost", "1", "--copy-links")
 		mount.detach()
 		defer mount.attach()
-		require.Contains(f.t, f.runCopy(1, "--max-cost", "1", "--copy-links", "--delete").Reason, "was a mount point")
+		require.Contains(f.T, f.runCopy(1, "--max-cost", "1", "--copy-links", "--delete").Reason, "was a mount point")
 		f.requireCopiesExist("link/first", "parent/share/first")
 
 		f.removeMatches(f.source, "link")
-		require.NoError(f.t, os.Remove(mount.point))
+		require.NoError(f.T, os.Remove(mount.point))
 		warnings := f.deleteAndListWarnings("--copy-links")
-		require.NoError(f.t, os.Mkdir(mount.point, 0o755))
-		require.Len(f.t, warnings, 1)
+		require.NoError(f.T, os.Mkdir(mount.point, 0o755))
+		require.Len(f.T, warnings, 1)
 		f.requireCopiesExist("parent/share/first")
-		require.NoFileExists(f.t, filepath.Join(f.destinations[0], "link/first"))
+		require.NoFileExists(f.T, filepath.Join(f.destinations[0], "link/first"))
 	})
 }
 
@@ -246,7 +247,7 @@ func TestDeletionReportsTheCopiesThatItKeepsForAMissingMount(t *testing.T) {
 		defer mount.attach()
 		f.writeSourceKeys("stray")
 		job := f.runCopy(0, "--max-cost", "1", "--delete")
-		require.Equal(f.t, map[string]string{"kept": "removed_at_source", "stray": "copied"}, f.getStatuses(job, 0))
+		require.Equal(f.T, map[string]string{"kept": "removed_at_source", "stray": "copied"}, f.getStatuses(job, 0))
 		f.requireCopiesExist("kept")
 	})
 }

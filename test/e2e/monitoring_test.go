@@ -34,14 +34,14 @@ type httpCaller struct {
 }
 
 func (f *fixture) readStateFile(name string) []byte {
-	content, err := os.ReadFile(filepath.Join(f.cli.StateDirectory, name))
-	require.NoError(f.t, err)
+	content, err := os.ReadFile(filepath.Join(f.CLI.StateDirectory, name))
+	require.NoError(f.T, err)
 	return content
 }
 
 // sendRequest sends a GET request, or a POST request if body is not empty.
 func (c httpCaller) sendRequest(path, body string) (statusCode int, responseBody string) {
-	t := c.f.t
+	t := c.f.T
 	config := &tls.Config{RootCAs: x509.NewCertPool()}
 	require.True(t, config.RootCAs.AppendCertsFromPEM(c.f.readStateFile("ca.pem")))
 	if c.credentialsPEM != nil {
@@ -53,7 +53,7 @@ func (c httpCaller) sendRequest(path, body string) (statusCode int, responseBody
 	if body != "" {
 		method = http.MethodPost
 	}
-	request, err := http.NewRequestWithContext(c.f.ctx, method, "https://"+c.address+path, strings.NewReader(body))
+	request, err := http.NewRequestWithContext(c.f.Ctx, method, "https://"+c.address+path, strings.NewReader(body))
 	require.NoError(t, err)
 	request.Header.Set("Content-Type", "application/json")
 	if c.token != "" {
@@ -69,14 +69,14 @@ func (c httpCaller) sendRequest(path, body string) (statusCode int, responseBody
 }
 
 func (c httpCaller) requireStatus(expectedStatusCode int, path, body string) string {
-	c.f.t.Helper()
+	c.f.T.Helper()
 	statusCode, responseBody := c.sendRequest(path, body)
-	require.Equal(c.f.t, expectedStatusCode, statusCode, "%s: %s", path, responseBody)
+	require.Equal(c.f.T, expectedStatusCode, statusCode, "%s: %s", path, responseBody)
 	return responseBody
 }
 
 func (c httpCaller) waitForReadiness(expectedStatusCode int) {
-	c.f.waitUntil(fmt.Sprint("/readyz answers ", expectedStatusCode), func() bool {
+	c.f.WaitUntil(fmt.Sprint("/readyz answers ", expectedStatusCode), func() bool {
 		statusCode, _ := c.sendRequest("/readyz", "")
 		return statusCode == expectedStatusCode
 	})
@@ -84,8 +84,8 @@ func (c httpCaller) waitForReadiness(expectedStatusCode int) {
 
 func TestEachRouteRequiresItsCredentials(t *testing.T) {
 	f := newFixture(t)
-	address := f.startCluster().Nodes[0].Address
-	token := fetchDocument[pageDocument](f, 0, "cluster", "page").Token
+	address := f.StartCluster().Nodes[0].Address
+	token := harness.RequireDocument[pageDocument](f, 0, "cluster", "page").Token
 	authority, err := pki.ParseAuthority(f.readStateFile("authority.pem"))
 	require.NoError(t, err)
 	gateway, err := authority.IssueCredentials(pki.Identity{Role: pki.RoleGateway, Name: "gw-1"})
@@ -129,7 +129,7 @@ func TestEachRouteRequiresItsCredentials(t *testing.T) {
 func TestJobSubmittedTwiceOverHTTPAppearsOnceInMetricsAndLogs(t *testing.T) {
 	f := newFixture(t)
 	f.writeSourceFile("object", []byte("content"))
-	address := f.startCluster().Nodes[0].Address
+	address := f.StartCluster().Nodes[0].Address
 	caller := httpCaller{f: f, address: address, credentialsPEM: f.readStateFile("client.pem")}
 	submitJob := func() string {
 		request := fmt.Sprintf(`{"requestId": "week-1", "spec": {"source": {"region": %q, "url": %q},
@@ -140,7 +140,7 @@ func TestJobSubmittedTwiceOverHTTPAppearsOnceInMetricsAndLogs(t *testing.T) {
 			&job))
 		return job.ID
 	}
-	job := fetchDocument[harness.Job](f, 0, "job", "wait", submitJob())
+	job := f.RunJobCommand(0, "job", "wait", submitJob())
 	f.requireDone(job)
 	require.Equal(t, job.ID, submitJob())
 
@@ -166,8 +166,8 @@ func TestJobSubmittedTwiceOverHTTPAppearsOnceInMetricsAndLogs(t *testing.T) {
 
 func TestCoordinatorWithoutMajorityIsLiveButNotReady(t *testing.T) {
 	f := newFixture(t)
-	coordinators := f.startCluster("--coordinators", "3").Nodes[:3]
-	caller := httpCaller{f: f, token: fetchDocument[pageDocument](f, 0, "cluster", "page").Token}
+	coordinators := f.StartCluster("--coordinators", "3").Nodes[:3]
+	caller := httpCaller{f: f, token: harness.RequireDocument[pageDocument](f, 0, "cluster", "page").Token}
 	leaderCount := 0
 	for _, node := range coordinators {
 		caller.address = node.Address

@@ -10,14 +10,14 @@ import (
 )
 
 func (f *fixture) bindDirectory(directory, mountPoint string) {
-	require.NoError(f.t, os.MkdirAll(mountPoint, 0o755))
-	require.NoError(f.t, syscall.Mount(directory, mountPoint, "", syscall.MS_BIND, ""))
-	f.t.Cleanup(func() { require.NoError(f.t, syscall.Unmount(mountPoint, syscall.MNT_DETACH)) })
+	require.NoError(f.T, os.MkdirAll(mountPoint, 0o755))
+	require.NoError(f.T, syscall.Mount(directory, mountPoint, "", syscall.MS_BIND, ""))
+	f.T.Cleanup(func() { require.NoError(f.T, syscall.Unmount(mountPoint, syscall.MNT_DETACH)) })
 }
 
 func TestSwappedJobsFromAMountOfAPartOfACopyKeepTheOriginals(t *testing.T) {
 	bindCopy := func(f *fixture) (parent string) {
-		parent = f.t.TempDir()
+		parent = f.T.TempDir()
 		f.bindDirectory(f.destinations[0]+"/run", parent+"/run")
 		return parent
 	}

@@ -10,7 +10,7 @@ import (
 
 func TestFailedJobReportsNoLossBesideTheReceiptsOfAnotherSource(t *testing.T) {
 	f := newSingleDestinationFixture(t)
-	f.startCluster()
+	f.StartCluster()
 	flags := []string{"--max-cost", "1", "--publish-last", "DONE"}
 	f.writeSourceKeys("week1/data", "week1/DONE")
 	f.runCopy(0, flags...)

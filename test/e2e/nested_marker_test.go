@@ -22,7 +22,7 @@ func TestNestedCopyIsUpdatedUnderAGrantThatDeletesOnlyMetadata(t *testing.T) {
 		}
 	})
 	parent := t.TempDir()
-	f.startCluster()
+	f.StartCluster()
 	for _, key := range []string{"first", "second"} {
 		f.writeSourceKeys(key)
 		f.copyLocations(0, sourceRegion+"="+f.source, sourceRegion+"="+parent+"/nested")

@@ -12,7 +12,7 @@ func TestJobsOfNestedDirectoriesAcceptEachOthersReceipts(t *testing.T) {
 	for name, subdirectories := range map[string][2]string{"outer first": {"", "run1"}, "inner first": {"run1", ""}} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
-			f.startCluster()
+			f.StartCluster()
 			root := f.destinations[0]
 			runJob := func(expectedExitCode int, subdirectory string, flags ...string) {
 				f.copyLocations(expectedExitCode, append(flags,
@@ -48,7 +48,7 @@ func TestJobsOfNestedDirectoriesRejectTheReceiptsOfAnotherSource(t *testing.T) {
 	for name, subdirectories := range map[string][2]string{"outer first": {"", "run1"}, "inner first": {"run1", ""}} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
-			f.startCluster()
+			f.StartCluster()
 			root := f.destinations[0]
 			f.writeSourceFile("run1/key", []byte("old"))
 			f.copySubdirectory(root, subdirectories[0])

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/test/harness"
 )
 
 type nestedVerification struct {
@@ -30,33 +32,33 @@ func (f *fixture) copySubdirectory(destination, subdirectory string, flags ...st
 
 func TestVerifyChecksNestedDeliveries(t *testing.T) {
 	f := newFixture(t)
-	f.startCluster()
+	f.StartCluster()
 	root := f.destinations[0]
 	f.writeSourceKeys("first/reads")
 	f.copySubdirectory(root, "")
 	f.writeSourceKeys("second/reads", "second/deep/reads")
 	f.copySubdirectory(root, "second/deep")
 	f.copySubdirectory(root, "second", "--exclude", "deep/")
-	intact := fetchDocument[nestedVerification](f, 0, "verify", root)
+	intact := harness.RequireDocument[nestedVerification](f, 0, "verify", root)
 	require.True(t, intact.Complete)
 	require.Len(t, intact.Nested, 2)
 	require.Equal(t, 1, intact.Nested[1].ObjectsVerified)
 
 	require.NoError(t, os.WriteFile(filepath.Join(root, "second/deep/reads"), []byte("corrupt"), 0o644))
-	corrupt := fetchDocument[nestedVerification](f, 1, "verify", root)
+	corrupt := harness.RequireDocument[nestedVerification](f, 1, "verify", root)
 	require.False(t, corrupt.Complete)
 	require.Equal(t, []struct{ Key, Status string }{{"second/deep/reads", "altered"}}, corrupt.Problems)
-	require.Contains(t, f.cli.RunCommand(f.ctx, "verify", root).Stderr,
+	require.Contains(t, f.RunCommand("verify", root).Stderr,
 		`nested delivery "second/deep/": 0 objects are missing, 1 altered`)
 
 	require.NoError(t, os.RemoveAll(filepath.Join(root, "second/deep")))
 	require.NoError(t, os.Remove(filepath.Join(root, "second/.hopcopy/complete.json")))
-	require.False(t, fetchDocument[nestedVerification](f, 1, "verify", root).Nested[0].Complete)
+	require.False(t, harness.RequireDocument[nestedVerification](f, 1, "verify", root).Nested[0].Complete)
 }
 
 func TestVerifyAcceptsTheNewestReceiptOfOverlappingDeliveries(t *testing.T) {
 	f := newFixture(t)
-	f.startCluster()
+	f.StartCluster()
 	root := f.destinations[0]
 	f.writeSourceKeys("run/by-nested", "run/by-root", "run/deleted")
 	f.copySubdirectory(root, "")
@@ -67,19 +69,19 @@ func TestVerifyAcceptsTheNewestReceiptOfOverlappingDeliveries(t *testing.T) {
 	require.NoFileExists(t, filepath.Join(root, "run/deleted"))
 	f.writeSourceFile("run/by-nested", []byte("second version"))
 	f.copySubdirectory(root, "run", "--include", "by-nested", "--existing", "replace")
-	require.Len(t, fetchDocument[nestedVerification](f, 0, "verify", root).Nested, 1)
+	require.Len(t, harness.RequireDocument[nestedVerification](f, 0, "verify", root).Nested, 1)
 	f.readOutput(0, "verify", root, "--sizes-only")
 }
 
 func TestVerifyTreatsTheCopiedReceiptsOfAnotherStoreAsData(t *testing.T) {
 	f := newFixture(t)
-	f.startCluster()
+	f.StartCluster()
 	f.writeSourceKeys("run/reads", "run/private")
 	f.copySubdirectory(f.destinations[0], "run")
 	f.source = f.destinations[0]
 	f.copySubdirectory(f.destinations[1], "", "--exclude", "private")
 	require.FileExists(t, filepath.Join(f.destinations[1], "run/.hopcopy/complete.json"))
-	require.Empty(t, fetchDocument[nestedVerification](f, 0, "verify", f.destinations[1]).Nested)
+	require.Empty(t, harness.RequireDocument[nestedVerification](f, 0, "verify", f.destinations[1]).Nested)
 }
 
 func TestVerifyChecksANestedDeliveryInABucket(t *testing.T) {
@@ -89,15 +91,15 @@ func TestVerifyChecksANestedDeliveryInABucket(t *testing.T) {
 	for _, prefix := range []string{"run", "run/second run"} {
 		f.copyLocations(0, sourceRegion+"="+f.source, bucket.formatLocation(prefix))
 	}
-	require.Contains(t, f.cli.RunCommand(f.ctx, "verify", bucket.formatLocation("run")).Stderr, "A full read of 2 objects")
+	require.Contains(t, f.RunCommand("verify", bucket.formatLocation("run")).Stderr, "A full read of 2 objects")
 	bucket.putObjects(map[string][]byte{"second run/reads": []byte("corrupt")})
-	corrupt := fetchDocument[nestedVerification](f, 1, "verify", bucket.formatLocation("run"))
+	corrupt := harness.RequireDocument[nestedVerification](f, 1, "verify", bucket.formatLocation("run"))
 	require.Equal(t, []struct{ Key, Status string }{{"second run/reads", "altered"}}, corrupt.Problems)
 }
 
 func TestVerifyAcceptsAFailedNestedDeliveryOnceTheRootHasCompleted(t *testing.T) {
 	f := newFixture(t)
-	f.startCluster()
+	f.StartCluster()
 	root := f.destinations[0]
 	f.writeSourceKeys("first")
 	f.copySubdirectory(root, "")
@@ -109,8 +111,8 @@ func TestVerifyAcceptsAFailedNestedDeliveryOnceTheRootHasCompleted(t *testing.T)
 		sourceRegion+"="+filepath.Join(f.source, "run"),
 		destinationRegions[0]+"="+filepath.Join(root, "run"),
 	)
-	require.False(t, fetchDocument[nestedVerification](f, 1, "verify", root).Complete)
+	require.False(t, harness.RequireDocument[nestedVerification](f, 1, "verify", root).Complete)
 	require.NoError(t, os.Remove(pipePath))
 	f.copySubdirectory(root, "")
-	require.True(t, fetchDocument[nestedVerification](f, 0, "verify", root).Nested[0].Complete)
+	require.True(t, harness.RequireDocument[nestedVerification](f, 0, "verify", root).Nested[0].Complete)
 }

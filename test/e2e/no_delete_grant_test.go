@@ -26,13 +26,13 @@ func TestSentinelThatCannotBeWithdrawnFailsTheChangesBeforeAnyPayload(t *testing
 	f.writeSourceKeys("first", "sentinel")
 	f.copyLocations(0, arguments...)
 	f.writeSourceKeys("second")
-	job := fetchDocument[struct {
+	job := harness.RequireDocument[struct {
 		Reason   string
 		Warnings []string
 	}](f, 1, append([]string{"cp", "--max-cost", "1"}, arguments...)...)
 	require.Contains(t, job.Reason, `"second"`)
 	require.Contains(t, strings.Join(job.Warnings, "\n"), "s3:DeleteObject")
-	versions, err := bucket.direct.ListVersions(f.ctx)
+	versions, err := bucket.direct.ListVersions(f.Ctx)
 	require.NoError(t, err)
 	require.NotContains(t, versions, "copy/second")
 }
@@ -50,7 +50,7 @@ func TestDryRunQuotesTheRestOfAPausedJob(t *testing.T) {
 	f.writeRemotes(bucket.FormatRemoteSection("partner"))
 	arguments := []string{sourceRegion + "=" + f.source, "partner:data/copy", "--publish-last", "sentinel"}
 	f.writeSourceKeys("first", "sentinel")
-	f.startCluster()
+	f.StartCluster()
 	f.copyLocations(0, arguments...)
 	f.writeSourceKeys("second")
 	paused := f.copyLocations(harness.ExitPaused, arguments...)

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/test/harness"
 )
 
 func requirePermissions(t *testing.T, expected fs.FileMode, elements ...string) {
@@ -20,7 +22,7 @@ func requirePermissions(t *testing.T, expected fs.FileMode, elements ...string) 
 func TestSourceThatIsACopyUpdatesByDefaultAndDeletesOnlyWithReplace(t *testing.T) {
 	// Each function returns the source and the destination of a job that has delivered the files of copyOriginals.
 	swapOnce := func(f *fixture, root string) (source, destination string) {
-		require.NoError(f.t, os.Remove(f.source+"/run/second"))
+		require.NoError(f.T, os.Remove(f.source+"/run/second"))
 		f.copyLocations(0, formatLocation(f.destinations[0]+root), formatLocation(f.source+root))
 		return f.source, f.destinations[0]
 	}
@@ -50,7 +52,7 @@ func TestSourceThatIsACopyUpdatesByDefaultAndDeletesOnlyWithReplace(t *testing.T
 			requireContent(t, "damaged", destination, "run/first")
 			requireContent(t, "new", destination, "run/second")
 			require.FileExists(t, destination+"/run/third")
-			status := fetchDocument[struct{ Warnings any }](f, 0, "job", "status", refused.ID)
+			status := harness.RequireDocument[struct{ Warnings any }](f, 0, "job", "status", refused.ID)
 			require.Regexp(t, "--delete keeps.*--existing replace", fmt.Sprint(status.Warnings))
 
 			f.copyLocations(0, append(arguments, "--existing", "replace")...)

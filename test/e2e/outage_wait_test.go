@@ -22,17 +22,17 @@ func TestJobThatStartsDuringAnOutageOfAKnownBucketReleasesItsVMsAndContinues(t *
 	f := newFixture(t)
 	source := f.startProxiedBucket("s3")
 	source.putObjects(generateObjects())
-	f.startCluster()
+	f.StartCluster()
 	f.copyLocations(0, source.formatLocation("run"), "gcp:west="+f.destinations[0])
 
 	source.SetHandler(func(e *bucketserver.Exchange) { e.Status = http.StatusServiceUnavailable })
 	job := f.copyLocations(0, source.formatLocation("run"), "gcp:west="+f.destinations[1], "--detach")
 	var status waitingJob
-	f.waitUntil("the job has released its VMs", func() bool {
-		status = fetchDocument[waitingJob](f, 0, "job", "status", job.ID)
+	f.WaitUntil("the job has released its VMs", func() bool {
+		status = harness.RequireDocument[waitingJob](f, 0, "job", "status", job.ID)
 		return status.State != "listing" || status.Waiting.NextProbeTime != ""
 	})
 	require.Equal(t, "store", status.Waiting.Cause)
 	source.SetHandler((*bucketserver.Exchange).ForwardRequest)
-	require.Equal(t, "done", fetchDocument[harness.Job](f, 0, "job", "wait", job.ID).State)
+	require.Equal(t, "done", f.RunJobCommand(0, "job", "wait", job.ID).State)
 }

@@ -23,7 +23,7 @@ func TestQuoteAndLedgerCountKeysAndFramingOfOneByteObjects(t *testing.T) {
 	f := newFixture(t)
 	f.useSyntheticDataset(fmt.Sprintf("objects=%d&size=1B&spread=0", objectCount))
 	// The payload alone would cost about $0.00002.
-	refusal := fetchDocument[harness.Plan](f, 3, f.buildCopyArguments("--compress=off", "--max-cost=0.002")...)
+	refusal := harness.RequireDocument[harness.Plan](f, 3, f.buildCopyArguments("--compress=off", "--max-cost=0.002")...)
 	job := f.runCopy(0, "--compress=off", "--max-cost", harness.FormatNumber(refusal.MinCostUSD))
 	f.requireWithinCap(job)
 	invoice := f.getInvoice(job)

@@ -16,20 +16,20 @@ import (
 // addCluster returns a fixture with its own state directory and source, whose only destination is the given one.
 func (f *fixture) addCluster(destination string) *fixture {
 	other := *f
-	other.cli.StateDirectory = filepath.Join(f.t.TempDir(), "state")
-	other.source = f.t.TempDir()
+	other.CLI.StateDirectory = filepath.Join(f.T.TempDir(), "state")
+	other.source = f.T.TempDir()
 	other.destinations = []string{destination}
-	f.t.Cleanup(func() { require.NoError(f.t, other.cli.StopCluster()) })
+	f.T.Cleanup(func() { require.NoError(f.T, other.CLI.StopCluster()) })
 	return &other
 }
 
 func (f *fixture) changeRegionLinks(region, flag string) {
-	require.NoError(f.t, f.cli.ChangeLink(f.ctx, region, "*", flag))
-	require.NoError(f.t, f.cli.ChangeLink(f.ctx, "*", region, flag))
+	require.NoError(f.T, f.CLI.ChangeLink(f.Ctx, region, "*", flag))
+	require.NoError(f.T, f.CLI.ChangeLink(f.Ctx, "*", region, flag))
 }
 
 func (f *fixture) waitUntilExists(path string) {
-	f.waitUntil(path+" exists", func() bool {
+	f.WaitUntil(path+" exists", func() bool {
 		_, err := os.Stat(path)
 		return err == nil
 	})
@@ -39,13 +39,13 @@ func TestJobOwnsItsSubtreeFromBeforeItCompares(t *testing.T) {
 	f := newFixture(t)
 	f.destinations[0] = filepath.Join(f.destinations[0], "copy")
 	f.writeSourceKeys("nested/shared")
-	f.startCluster()
+	f.StartCluster()
 	f.runCopy(0, "--max-cost", "1")
 	f.writeSourceKeys("added")
 
 	// The listing waits for the second destination's inventory, after it has compared the first.
 	for _, region := range []string{sourceRegion, relayRegion, destinationRegions[0]} {
-		require.NoError(f.t, f.cli.ChangeLink(f.ctx, region, destinationRegions[1], "--cut"))
+		require.NoError(f.T, f.CLI.ChangeLink(f.Ctx, region, destinationRegions[1], "--cut"))
 	}
 	job := f.runCopy(0, "--max-cost", "1", "--detach")
 	f.waitUntilExists(filepath.Join(f.destinations[0], ".hopcopy/owner.json"))
@@ -55,7 +55,7 @@ func TestJobOwnsItsSubtreeFromBeforeItCompares(t *testing.T) {
 		require.Contains(t, other.runCopy(1, "--max-cost", "1").Reason, job.ID, path)
 	}
 	f.changeRegionLinks(destinationRegions[1], "--heal")
-	f.requireDone(fetchDocument[harness.Job](f, 0, "job", "wait", job.ID))
+	f.requireDone(f.RunJobCommand(0, "job", "wait", job.ID))
 }
 
 func TestBucketsOfOneNameOnTwoServersAreDifferentWorkStores(t *testing.T) {
@@ -63,28 +63,28 @@ func TestBucketsOfOneNameOnTwoServersAreDifferentWorkStores(t *testing.T) {
 	other := f.addCluster(f.destinations[0])
 	for _, cluster := range []*fixture{f, other} {
 		server, _ := f.startBucketServer("s3", "source")
-		cluster.cli.Environment = server.ListEnvironment()
+		cluster.CLI.Environment = server.ListEnvironment()
 		cluster.writeSourceKeys("first")
 	}
-	f.startCluster("--work-store", "s3://data/work")
+	f.StartCluster("--work-store", "s3://data/work")
 	f.runCopy(0, "--max-cost", "1")
 	f.writeSourceKeys("added")
 	// The listing claims the first destination, and waits for the second.
 	for _, region := range []string{sourceRegion, relayRegion, destinationRegions[0]} {
-		require.NoError(t, f.cli.ChangeLink(f.ctx, region, destinationRegions[1], "--cut"))
+		require.NoError(t, f.CLI.ChangeLink(f.Ctx, region, destinationRegions[1], "--cut"))
 	}
 	job := f.runCopy(0, "--max-cost", "1", "--detach")
 	f.waitUntilExists(filepath.Join(f.destinations[0], ".hopcopy/owner.json"))
 
-	require.NoError(t, os.Mkdir(other.cli.StateDirectory, 0o700))
-	authorityPath := filepath.Join(other.cli.StateDirectory, "authority.pem")
+	require.NoError(t, os.Mkdir(other.CLI.StateDirectory, 0o700))
+	authorityPath := filepath.Join(other.CLI.StateDirectory, "authority.pem")
 	require.NoError(t, os.WriteFile(authorityPath, f.readStateFile("authority.pem"), 0o600))
-	other.startCluster("--work-store", "s3://data/work")
+	other.StartCluster("--work-store", "s3://data/work")
 	require.Contains(t, other.runCopy(1, "--max-cost", "1").Reason, job.ID)
 
-	require.NoError(t, other.cli.StopCluster())
-	other.cli.Environment = f.cli.Environment
-	rejected := other.cli.RunCommand(f.ctx, "job", "list")
+	require.NoError(t, other.CLI.StopCluster())
+	other.CLI.Environment = f.CLI.Environment
+	rejected := other.CLI.RunCommand(f.Ctx, "job", "list")
 	require.Equal(t, 2, rejected.ExitCode)
 	require.Contains(t, rejected.Stderr, "this environment names")
 }
@@ -97,20 +97,20 @@ func TestRefusedJobReleasesItsDestinations(t *testing.T) {
 	f.runCopy(harness.ExitRefused, "--max-cost", "1", "--min-gbps", "100")
 	for _, destination := range f.destinations {
 		require.NoFileExists(t, filepath.Join(destination, ".hopcopy/owner.json"))
-		require.True(t, fetchDocument[verification](f, 0, "verify", destination).Complete)
+		require.True(t, harness.RequireDocument[verification](f, 0, "verify", destination).Complete)
 	}
 }
 
 func TestNextJobCleansUpAfterACancelThatCouldNotReachTheDestination(t *testing.T) {
 	f := newFixture(t)
 	path := f.writeSourceFile("large", generateBytes(30_000_000))
-	f.startCluster()
+	f.StartCluster()
 	process, canceled := f.startCopy("--max-cost", "1", "--retry-for", "10s")
 	ownerPath := filepath.Join(f.destinations[1], ".hopcopy/owner.json")
 	f.waitUntilExists(ownerPath)
 	f.changeRegionLinks(destinationRegions[1], "--cut")
-	f.cli.RunCommand(f.ctx, "job", "cancel", canceled.ID)
-	require.Equal(t, "canceled", f.waitForJob(process, 1).State)
+	f.RunCommand("job", "cancel", canceled.ID)
+	require.Equal(t, "canceled", f.WaitForJob(process, 1).State)
 	require.FileExists(t, ownerPath)
 	f.changeRegionLinks(destinationRegions[1], "--heal")
 
@@ -132,14 +132,14 @@ func TestNextJobCleansUpAfterACancelThatCouldNotReachTheDestination(t *testing.T
 func TestSourceThatIsEmptyAtResumeFailsTheUncopiedObjects(t *testing.T) {
 	f := newFixture(t)
 	f.writeSamples(30, 1_000_000)
-	f.startCluster()
+	f.StartCluster()
 	process, job := f.startCopy("--max-cost", "1")
-	f.cli.RunCommand(f.ctx, "job", "pause", job.ID)
-	f.waitForJob(process, harness.ExitPaused)
+	f.RunCommand("job", "pause", job.ID)
+	f.WaitForJob(process, harness.ExitPaused)
 	require.NoError(t, os.Rename(f.source, f.source+".unmounted"))
 	require.NoError(t, os.Mkdir(f.source, 0o755))
 
-	job = fetchDocument[harness.Job](f, 1, "job", "resume", job.ID)
+	job = f.RunJobCommand(1, "job", "resume", job.ID)
 	require.Equal(t, "failed", job.State)
 	statuses := f.getStatuses(job, 0)
 	for index := range 30 {
@@ -164,10 +164,10 @@ func TestSecondLossOfVerifiedObjectsPausesTheJob(t *testing.T) {
 func TestJobMayUseAnUnusedSubdirectoryOfABusyInbox(t *testing.T) {
 	f := newFixture(t)
 	f.writeSamples(20, 1_000_000)
-	f.startCluster()
+	f.StartCluster()
 	process, weekly := f.startCopy("--max-cost", "1")
-	f.cli.RunCommand(f.ctx, "job", "pause", weekly.ID)
-	f.waitForJob(process, harness.ExitPaused)
+	f.RunCommand("job", "pause", weekly.ID)
+	f.WaitForJob(process, harness.ExitPaused)
 
 	urgent := *f
 	urgent.source = t.TempDir()
@@ -179,8 +179,8 @@ func TestJobMayUseAnUnusedSubdirectoryOfABusyInbox(t *testing.T) {
 	urgent.destinations = []string{filepath.Join(f.destinations[0], "sample-007-urgent")}
 	urgent.requireDone(urgent.runCopy(0, "--max-cost", "1"))
 
-	require.Equal(t, "done", fetchDocument[harness.Job](f, 0, "job", "resume", weekly.ID).State)
+	require.Equal(t, "done", f.RunJobCommand(0, "job", "resume", weekly.ID).State)
 	for _, destination := range []string{f.destinations[0], urgent.destinations[0]} {
-		require.True(t, fetchDocument[verification](f, 0, "verify", destination).Complete)
+		require.True(t, harness.RequireDocument[verification](f, 0, "verify", destination).Complete)
 	}
 }

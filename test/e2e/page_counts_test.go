@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
-	"github.com/hopcopy/hopcopy/test/harness"
 )
 
 // listChartHeights returns the height above the axis of each point of a throughput series, with its time in seconds.
@@ -27,17 +26,17 @@ func (b browser) listChartHeights(tone string, endSeconds float64) (points [][2]
 func TestPageDrawsNoTrafficDuringAPause(t *testing.T) {
 	f := newFixture(t)
 	b := f.startBrowser()
-	f.startCluster()
+	f.StartCluster()
 	f.generateSource(120*units.MB, 400)
 	process, job := f.startCopy("--max-cost", "0.05")
 	b.openURL(f.getPageURL())
 	b.waitForText("#figures", `Delivered[1-9]\d%`)
 	f.readOutput(0, "job", "pause", job.ID)
-	paused := f.waitForJob(process, 4)
+	paused := f.WaitForJob(process, 4)
 	b.waitForText("#heading", "paused")
 	const pauseSeconds = 3
 	time.Sleep(pauseSeconds * time.Second) // The chart needs a pause of visible length.
-	done := fetchDocument[harness.Job](f, 0, "job", "resume", job.ID)
+	done := f.RunJobCommand(0, "job", "resume", job.ID)
 	b.waitForText("#heading", "done")
 	for _, tone := range []string{"actual", "planned"} {
 		var pointCount int
@@ -54,7 +53,7 @@ func TestPageDrawsNoTrafficDuringAPause(t *testing.T) {
 func TestPageOfAFailedJobShowsTheFiguresOfItsReport(t *testing.T) {
 	f := newFixture(t)
 	b := f.startBrowser()
-	f.startCluster()
+	f.StartCluster()
 	f.writeNumberedFiles(4, units.MB)
 	for index := range 6 {
 		require.NoError(t, syscall.Mkfifo(filepath.Join(f.source, fmt.Sprint("pipe-", index)), 0o644))
@@ -68,7 +67,7 @@ func TestPageOfAFailedJobShowsTheFiguresOfItsReport(t *testing.T) {
 func TestPageCountsNewCopiesBesideKeysThatFailAtOneDestination(t *testing.T) {
 	f := newFixture(t)
 	b := f.startBrowser()
-	f.startCluster()
+	f.StartCluster()
 	f.writeNumberedFiles(4, units.MB)
 	require.NoError(t, os.MkdirAll(f.destinations[1], 0o755))
 	for _, key := range []string{"file-000", "file-001", "file-002"} {
@@ -84,7 +83,7 @@ func TestPageCountsNewCopiesBesideKeysThatFailAtOneDestination(t *testing.T) {
 func TestPageShowsDeletedAndKeptCopies(t *testing.T) {
 	f := newFixture(t)
 	b := f.startBrowser()
-	f.startCluster()
+	f.StartCluster()
 	f.deleteWithKeptCopies()
 	b.openURL(f.getPageURL())
 	b.waitForText("#figures", `0 failed, 2 deleted`)

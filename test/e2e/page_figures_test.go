@@ -8,8 +8,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/hopcopy/hopcopy/test/harness"
 )
 
 func TestPageShowsWhatAJobLeftOut(t *testing.T) {
@@ -18,7 +16,7 @@ func TestPageShowsWhatAJobLeftOut(t *testing.T) {
 	f.destinations = f.destinations[:1]
 	f.writeSourceFile("copied", make([]byte, 7000))
 	f.writeSourceFile("other", make([]byte, 3000))
-	f.startCluster()
+	f.StartCluster()
 
 	list := f.writeList(fmt.Sprintf("%x  other\n", md5.Sum(nil)))
 	failed := f.runCopy(1, "--max-cost", "1", "--checksums", list)
@@ -39,8 +37,8 @@ func TestCanceledJobCountsNoStagedBytes(t *testing.T) {
 	f := newFixture(t)
 	f.writeSourceFile("large", generateBytes(100e6))
 	process, job := f.startCopy("--max-cost", "1")
-	fetchDocument[harness.Job](f, 0, "job", "cancel", job.ID)
-	for _, destination := range f.waitForJob(process, 1).Destinations {
+	f.RunJobCommand(0, "job", "cancel", job.ID)
+	for _, destination := range f.WaitForJob(process, 1).Destinations {
 		require.Equal(t, destination.BytesVerified, destination.BytesDelivered)
 	}
 }

@@ -15,13 +15,13 @@ import (
 )
 
 func (f *fixture) getPageURL() string {
-	return fetchDocument[pageDocument](f, 0, "cluster", "page").URLs[0]
+	return harness.RequireDocument[pageDocument](f, 0, "cluster", "page").URLs[0]
 }
 
 func TestPageShowsProjectionsAndKeepsFocusUntilThePause(t *testing.T) {
 	f := newFixture(t)
 	b := f.startBrowser()
-	f.startCluster()
+	f.StartCluster()
 	f.generateSource(300*units.MB, 400)
 	job := f.runCopy(0, "--max-cost", "1", "--detach")
 	b.openURL(f.getPageURL())
@@ -30,13 +30,13 @@ func TestPageShowsProjectionsAndKeepsFocusUntilThePause(t *testing.T) {
 	evaluateScript[bool](b, `document.querySelector("#jobs a").focus();
 		!getSelection().selectAllChildren(document.querySelector("#jobs strong"))`)
 	summary := b.listTexts("#jobs a")[0]
-	f.waitUntil("the job list changes", func() bool { return b.listTexts("#jobs a")[0] != summary })
+	f.WaitUntil("the job list changes", func() bool { return b.listTexts("#jobs a")[0] != summary })
 	f.runCopy(3, "--max-cost", "0", "--dry-run")
 	b.waitForText("#jobs", "dry run")
 	require.Equal(t, "#"+job.ID, evaluateScript[string](b, `document.activeElement.hash ?? ""`))
 	require.Equal(t, job.ID, evaluateScript[string](b, `getSelection().toString()`))
 
-	fetchDocument[harness.Job](f, 0, "job", "pause", job.ID)
+	f.RunJobCommand(0, "job", "pause", job.ID)
 	b.waitForText("#next-step", `^NextRun 'hopcopy job resume `+job.ID+`'\.$`)
 	require.Equal(t, []string{"Reasonpaused on request"}, b.listTexts("#reason"))
 	itemShare := evaluateScript[float64](b,
@@ -46,7 +46,7 @@ func TestPageShowsProjectionsAndKeepsFocusUntilThePause(t *testing.T) {
 	require.InDelta(t, 1, itemShare, 0.01, "the bill's rows add up to the spend")
 
 	require.NoError(t, chromedp.Do(b.ctx, chromedp.EmulateViewport(390, 800)))
-	f.waitUntil("all labels have at least 10 px", func() bool {
+	f.WaitUntil("all labels have at least 10 px", func() bool {
 		return evaluateScript[bool](b, `[...document.querySelectorAll("svg text")]
 			.every((label) => label.getScreenCTM().a * parseFloat(getComputedStyle(label).fontSize) >= 10)`)
 	})
@@ -57,35 +57,35 @@ func TestPageShowsProjectionsAndKeepsFocusUntilThePause(t *testing.T) {
 func TestPageMarksASlowLinkAfterTheReplan(t *testing.T) {
 	f := newFixture(t)
 	b := f.startBrowser()
-	f.startCluster("--scale", "10")
+	f.StartCluster("--scale", "10")
 	f.generateSource(200*units.MB, 400)
 	job := f.runCopy(0, "--max-cost", "1", "--strategy", "direct", "--detach")
 	b.openURL(f.getPageURL())
-	fetchDocument[any](f, 0, "cluster", "link", sourceRegion, "gcp:west", "--rate-factor", "0.1")
+	f.RunJSONCommand(0, "cluster", "link", sourceRegion, "gcp:west", "--rate-factor", "0.1")
 	b.waitForText("#events", "replanned.* in total")
-	replanSeconds := fetchDocument[harness.Job](f, 0, "job", "status", job.ID).ElapsedSeconds
-	f.waitUntil("the rates are those of the new plan", func() bool {
-		return fetchDocument[harness.Job](f, 0, "job", "status", job.ID).ElapsedSeconds > replanSeconds+8
+	replanSeconds := f.GetJob(job.ID).ElapsedSeconds
+	f.WaitUntil("the rates are those of the new plan", func() bool {
+		return f.GetJob(job.ID).ElapsedSeconds > replanSeconds+8
 	})
 	require.Contains(t, b.listTexts("#links td"), sourceRegion+" → gcp:west (slow)")
 	require.NotEmpty(t, b.listTexts(".edge.degraded"))
 	require.Contains(t, b.listTexts("#bottleneck")[0], "link aws:source -> gcp:west")
 	require.Regexp(t, `(?s)Expected cost +\$.*Expected end .*Bottleneck +link aws:source -> gcp:west`,
-		f.cli.RunCommand(f.ctx, "job", "status", job.ID).Stdout)
+		f.RunCommand("job", "status", job.ID).Stdout)
 }
 
 func TestPageLinkKeepsItsJobAcrossRunsAndRestarts(t *testing.T) {
 	f := newFixture(t)
 	b := f.startBrowser()
-	f.startCluster()
+	f.StartCluster()
 	f.generateSource(units.MB, 10)
 	first := f.runCopy(0, "--max-cost", "1")
 	b.openURL(f.getPageURL())
 	b.waitForText("#figures", `1 MB copied, 0 B unchangedAverage rate[1-9]`)
 	link := evaluateScript[string](b, "location.href")
 	rerun := f.runCopy(0, "--max-cost", "1")
-	require.Zero(t, f.cli.RunCommand(f.ctx, "cluster", "down").ExitCode)
-	f.startCluster()
+	require.Zero(t, f.RunCommand("cluster", "down").ExitCode)
+	f.StartCluster()
 	b.openURL(strings.Replace(link, "/page/", "/page/wrong", 1))
 	b.waitForText("p", "Run hopcopy cluster page")
 	b.openURL(link)

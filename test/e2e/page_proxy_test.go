@@ -12,7 +12,7 @@ import (
 func TestPageReloadsThroughTheProxyWhileACoordinatorIsFrozen(t *testing.T) {
 	f := newFixture(t)
 	b := f.startBrowser()
-	nodes := f.startCluster("--coordinators", "3").Nodes[:3]
+	nodes := f.StartCluster("--coordinators", "3").Nodes[:3]
 	for _, node := range nodes {
 		httpCaller{f: f, address: node.Address}.waitForReadiness(http.StatusOK)
 	}

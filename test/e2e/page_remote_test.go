@@ -32,11 +32,11 @@ func (f *fixture) writeFinishedJob(workStorePath string, submitTime time.Time) {
 		},
 	}
 	limitRecord := &wire.SpendLimitRecord{Sequence: 1, Amount: int64(90 * units.Dollar), Job: job}
-	work, err := backend.Open(f.ctx, workStorePath, store.Options{})
-	require.NoError(f.t, err)
+	work, err := backend.Open(f.Ctx, workStorePath, store.Options{})
+	require.NoError(f.T, err)
 	defer work.Close()
 	content := storage.EncodeRecord(&wire.Record{Kind: &wire.Record_LimitRecord{LimitRecord: limitRecord}})
-	require.NoError(f.t, work.WriteMetadata(f.ctx, "marks/job-old/0000000000000001", content))
+	require.NoError(f.T, work.WriteMetadata(f.Ctx, "marks/job-old/0000000000000001", content))
 }
 
 func TestPageOfARemoteClusterShowsAJobThatIsWeeksOld(t *testing.T) {
@@ -79,7 +79,7 @@ func TestPageOfARemoteClusterShowsAJobThatIsWeeksOld(t *testing.T) {
 func TestPageStatesOneCapThatWorksAfterARefusal(t *testing.T) {
 	f := newFixture(t)
 	b := f.startBrowser()
-	f.startCluster()
+	f.StartCluster()
 	f.generateSource(10*units.MB, 100)
 	f.runCopy(3, "--max-cost", "0.000001")
 	b.openURL(f.getPageURL())

@@ -36,7 +36,7 @@ type browser struct {
 func (f *fixture) startBrowser() browser {
 	executable, err := exec.LookPath("chromium")
 	if err != nil {
-		f.t.Skip("chromium is not on PATH")
+		f.T.Skip("chromium is not on PATH")
 	}
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(executable),
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0))
@@ -47,22 +47,22 @@ func (f *fixture) startBrowser() browser {
 	} {
 		options = append(options, chromedp.Flag(flag, true))
 	}
-	ctx, cancel := chromedp.NewExecAllocator(f.ctx, options...)
-	f.t.Cleanup(cancel)
+	ctx, cancel := chromedp.NewExecAllocator(f.Ctx, options...)
+	f.T.Cleanup(cancel)
 	ctx, cancel = chromedp.NewContext(ctx)
-	f.t.Cleanup(cancel)
-	require.NoError(f.t, chromedp.Do(ctx, chromedp.EmulateViewport(1440, 1200)))
+	f.T.Cleanup(cancel)
+	require.NoError(f.T, chromedp.Do(ctx, chromedp.EmulateViewport(1440, 1200)))
 	return browser{f: f, ctx: ctx}
 }
 
 func (b browser) openURL(url string) {
-	require.NoError(b.f.t, chromedp.Do(b.ctx, chromedp.Navigate(url)))
+	require.NoError(b.f.T, chromedp.Do(b.ctx, chromedp.Navigate(url)))
 }
 
 func evaluateScript[Result any](b browser, script string) Result {
-	b.f.t.Helper()
+	b.f.T.Helper()
 	result, err := chromedp.Run(b.ctx, chromedp.Evaluate[Result](script))
-	require.NoError(b.f.t, err, script)
+	require.NoError(b.f.T, err, script)
 	return result
 }
 
@@ -73,14 +73,14 @@ func (b browser) listTexts(selector string) []string {
 }
 
 func (b browser) waitForText(selector, pattern string) {
-	b.f.t.Helper()
+	b.f.T.Helper()
 	var texts []string
 	defer func() {
-		if b.f.t.Failed() {
-			b.f.t.Logf("the last texts of %s were %q", selector, texts)
+		if b.f.T.Failed() {
+			b.f.T.Logf("the last texts of %s were %q", selector, texts)
 		}
 	}()
-	b.f.waitUntil(selector+" matches "+pattern, func() bool {
+	b.f.WaitUntil(selector+" matches "+pattern, func() bool {
 		// An evaluation fails while the page reloads.
 		result, err := chromedp.Run(b.ctx, chromedp.Evaluate[[]string](fmt.Sprintf(listTextsFormat, selector)))
 		if err == nil {
@@ -94,12 +94,12 @@ func TestPageOnFollowerShowsRunningJobWithKilledRelay(t *testing.T) {
 	f := newFixture(t)
 	b := f.startBrowser()
 	consoleMessages := chromedp.Console(b.ctx)
-	nodes := f.startCluster("--coordinators", "3").Nodes
+	nodes := f.StartCluster("--coordinators", "3").Nodes
 	leader := nodes[slices.IndexFunc(nodes, func(node harness.Node) bool { return node.Leader })]
 	followerIndex := slices.IndexFunc(nodes, func(node harness.Node) bool { return !node.Leader })
 	// A follower that has not caught up answers with status 503, which the browser logs as a failed request.
 	httpCaller{f: f, address: nodes[followerIndex].Address}.waitForReadiness(http.StatusOK)
-	b.openURL(fetchDocument[pageDocument](f, 0, "cluster", "page").URLs[followerIndex])
+	b.openURL(harness.RequireDocument[pageDocument](f, 0, "cluster", "page").URLs[followerIndex])
 	b.waitForText("#placeholder", "No jobs yet")
 
 	f.generateSource(120*units.MB, 400)
@@ -112,7 +112,7 @@ func TestPageOnFollowerShowsRunningJobWithKilledRelay(t *testing.T) {
 	b.waitForText("#events tr", "gateway lost.*"+relay.ID)
 	b.waitForText("#throughput .marker", relay.ID)
 
-	f.requireDone(f.waitForJob(process, 0))
+	f.requireDone(f.WaitForJob(process, 0))
 	b.waitForText("#jobs", job.ID+"done")
 	b.waitForText("#figures", `Delivered100%.*of a \$0.05 cap`)
 	require.Len(t, b.listTexts("#spend .series"), 3)
@@ -127,14 +127,14 @@ func TestPageOnFollowerShowsRunningJobWithKilledRelay(t *testing.T) {
 	const readChart = `document.querySelector("#throughput .series.actual").getAttribute("d")`
 	chart := evaluateScript[string](b, readChart)
 	require.NoError(t, syscall.Kill(leader.PID, syscall.SIGKILL))
-	f.waitUntil("the page names another leader", func() bool { return b.listTexts("#cluster")[0] != "leader: "+leader.ID })
+	f.WaitUntil("the page names another leader", func() bool { return b.listTexts("#cluster")[0] != "leader: "+leader.ID })
 	require.Equal(t, chart, evaluateScript[string](b, readChart), "the history survives a leader change")
 }
 
 func TestPageOnARestartedCoordinatorLoadsOnceItHasCaughtUp(t *testing.T) {
 	f := newFixture(t)
 	b := f.startBrowser()
-	nodes := f.startCluster("--coordinators", "3").Nodes[:3]
+	nodes := f.StartCluster("--coordinators", "3").Nodes[:3]
 	for _, node := range nodes {
 		httpCaller{f: f, address: node.Address}.waitForReadiness(http.StatusOK)
 	}
@@ -150,8 +150,8 @@ func TestPageOnARestartedCoordinatorLoadsOnceItHasCaughtUp(t *testing.T) {
 		return bytes.Count(f.readStateFile("logs/"+nodes[0].ID+".log"), []byte("waiting for a leader"))
 	}
 	startCount := countStarts()
-	restart := f.cli.StartCommand(f.ctx, "cluster", "up", "--detach")
-	f.waitUntil("the coordinator waits for its peers", func() bool { return countStarts() > startCount })
+	restart := f.StartCommand("cluster", "up", "--detach")
+	f.WaitUntil("the coordinator waits for its peers", func() bool { return countStarts() > startCount })
 	b.openURL(url)
 	b.waitForText("body", "has not caught up")
 	signalNodes(syscall.SIGCONT, nodes[1:]...)
@@ -161,16 +161,16 @@ func TestPageOnARestartedCoordinatorLoadsOnceItHasCaughtUp(t *testing.T) {
 
 // startPageProxy returns the URL that "cluster page --proxy" prints.
 func (f *fixture) startPageProxy() string {
-	command := f.cli.BuildCommand(f.ctx, "cluster", "page", "--proxy", "--json")
+	command := f.CLI.BuildCommand(f.Ctx, "cluster", "page", "--proxy", "--json")
 	output, err := command.StdoutPipe()
-	require.NoError(f.t, err)
-	require.NoError(f.t, command.Start())
-	f.t.Cleanup(func() {
-		require.NoError(f.t, command.Process.Signal(os.Interrupt))
-		require.NoError(f.t, command.Wait())
+	require.NoError(f.T, err)
+	require.NoError(f.T, command.Start())
+	f.T.Cleanup(func() {
+		require.NoError(f.T, command.Process.Signal(os.Interrupt))
+		require.NoError(f.T, command.Wait())
 	})
 	var page pageDocument
-	require.NoError(f.t, json.NewDecoder(output).Decode(&page))
+	require.NoError(f.T, json.NewDecoder(output).Decode(&page))
 	return page.URLs[0]
 }
 
@@ -193,9 +193,9 @@ func TestPageShowsKeysAndPathsAsText(t *testing.T) {
 		require.NoError(t, syscall.Mkfifo(filepath.Join(f.source, key), 0o644))
 		expectedKeys = append(expectedKeys, expected)
 	}
-	f.startCluster()
+	f.StartCluster()
 	job := f.runCopy(1, "--max-cost", "1")
-	require.NotContains(t, f.cli.RunCommand(f.ctx, "job", "status", job.ID).Stdout, "\x1b")
+	require.NotContains(t, f.RunCommand("job", "status", job.ID).Stdout, "\x1b")
 
 	b.openURL(f.startPageProxy())
 	b.waitForText("#heading", "failed.*"+regexp.QuoteMeta(filepath.Base(f.source)))
@@ -206,7 +206,7 @@ func TestPageShowsKeysAndPathsAsText(t *testing.T) {
 
 	evaluateScript[string](b, `location.hash = "job-unknown"`)
 	b.waitForText("#placeholder", "no job with this ID")
-	require.NoError(t, f.cli.StopCluster())
+	require.NoError(t, f.CLI.StopCluster())
 	b.waitForText("#connection", "not updating")
 	b.waitForText("#outage", "No coordinator answers.*The figures below are from")
 	evaluateScript[bool](b, "!location.reload()")
@@ -224,8 +224,8 @@ func (b browser) clickButton(id string) {
 }
 
 func (b browser) waitForJobList(expectedIDs ...string) {
-	b.f.t.Helper()
-	b.f.waitUntil(fmt.Sprint("the page lists ", expectedIDs), func() bool {
+	b.f.T.Helper()
+	b.f.WaitUntil(fmt.Sprint("the page lists ", expectedIDs), func() bool {
 		return slices.Equal(b.listTexts("#jobs a strong"), expectedIDs)
 	})
 }
@@ -235,7 +235,7 @@ func TestPageSearchesFiltersAndPagesJobs(t *testing.T) {
 	f := newFixture(t)
 	b := f.startBrowser()
 	f.writeSourceFile("regular", []byte("content"))
-	f.startCluster()
+	f.StartCluster()
 	doneID := f.runCopy(0, "--max-cost", "1").ID
 	f.destinations = []string{t.TempDir()}
 	var refusedIDs []string
@@ -265,7 +265,7 @@ func TestPageShowsTheLaggingDestinationOnTheFirstScreenOfAPhone(t *testing.T) {
 	b := f.startBrowser()
 	require.NoError(t, chromedp.Do(b.ctx, chromedp.EmulateViewport(360, 640)))
 	f.changeRegionLinks(destinationRegions[1], "--cut")
-	fetchDocument[harness.Job](f, 0, f.buildCopyArguments("--max-cost=2", "--detach")...)
+	f.RunJobCommand(0, f.buildCopyArguments("--max-cost=2", "--detach")...)
 	b.openURL(f.getPageURL())
 	b.waitForText("#behind", destinationRegions[1]+" has 0%, the furthest destination 100%")
 	require.True(

@@ -6,11 +6,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/test/harness"
 )
 
 func TestDryRunFailsAKeyOnlyAtTheDestinationsThatRejectIt(t *testing.T) {
 	f := newFixture(t)
-	f.startCluster()
+	f.StartCluster()
 	f.writeSourceKeys("edited")
 	f.runCopy(0, "--max-cost", "1")
 	f.editCopy("edited", "partner")
@@ -24,7 +26,8 @@ func TestDryRunFailsAKeyOnlyAtTheDestinationsThatRejectIt(t *testing.T) {
 	job := f.runCopy(1, "--max-cost", "1", "--existing", "fail", "--dry-run")
 	require.EqualValues(t, 3, job.ObjectsFailed)
 	type causeReport struct{ Objects []struct{ Cause string } }
-	objects := fetchDocument[causeReport](f, 0, "job", "report", job.ID, "--destination", destinationRegions[0]).Objects
+	objects := harness.RequireDocument[causeReport](f, 0, "job", "report", job.ID, "--destination",
+		destinationRegions[0]).Objects
 	require.Contains(t, objects[0].Cause, "the key is a directory")
 	require.Equal(t, map[string]string{"edited": "failed", "blocked": "failed", "blocked-twice": "failed"},
 		f.getStatuses(job, 0))

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/test/harness"
 )
 
 func TestUnselectedSentinelIsWithdrawnWhereItsDirectoryChanges(t *testing.T) {
@@ -31,7 +33,7 @@ func TestUnselectedSentinelIsWithdrawnWhereItsDirectoryChanges(t *testing.T) {
 			f.runCopy(0, append(common, "--existing", "replace")...)
 			for _, destination := range f.destinations {
 				requireContent(t, "run/z.done", destination, "run/z.done")
-				fetchDocument[verification](f, 0, "verify", destination)
+				harness.RequireDocument[verification](f, 0, "verify", destination)
 			}
 		})
 	}
@@ -46,7 +48,7 @@ func TestPartialListingOfTheParentOfACopyKeepsTheOriginals(t *testing.T) {
 	original := sourceRegion + "=" + f.source
 	copied := sourceRegion + "=" + f.destinations[0]
 	require.NoError(t, os.MkdirAll(f.destinations[0], 0o755))
-	f.startCluster()
+	f.StartCluster()
 	f.copyLocations(0, original+"/week", copied+"/week")
 	f.writeSourceFile("week/-edited", []byte("new"))
 	f.copyLocations(1, copied, original, "--files-from", f.writeList("week/-edited\n"))

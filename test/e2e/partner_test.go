@@ -32,10 +32,10 @@ func (f *fixture) startPartner(pattern string, take func(path string) error) (st
 			}
 		}
 	}
-	ctx, cancel := context.WithCancel(f.ctx)
+	ctx, cancel := context.WithCancel(f.Ctx)
 	var poller sync.WaitGroup
 	poller.Go(func() {
-		for concurrent.Sleep(ctx, pollInterval/10) == nil {
+		for concurrent.Sleep(ctx, f.PollInterval/10) == nil {
 			takeMatches()
 		}
 	})
@@ -69,7 +69,7 @@ func TestDestinationFilterHidesOnePartnersKeysFromTheOther(t *testing.T) {
 			require.NotContains(t, report, f.destinations[1-index])
 		}
 		require.NoDirExists(t, filepath.Join(f.destinations[index], other))
-		result := fetchDocument[verification](f, 0, "verify", f.destinations[index])
+		result := harness.RequireDocument[verification](f, 0, "verify", f.destinations[index])
 		require.EqualValues(t, 2, result.ObjectsVerified)
 		require.True(t, result.Marker.Partial)
 	}
@@ -114,7 +114,7 @@ func TestMinimumAgeDefersAnObjectAndItsSentinels(t *testing.T) {
 	job := f.runCopy(0, "--max-cost", "1", "--publish-last", "Done", "--min-age", "1h")
 	f.requirePublishedFiles("finished/Done", "finished/reads", "running/early")
 	require.Equal(t, "deferred", f.getStatuses(job, 0)["running/Done"])
-	require.True(t, fetchDocument[verification](f, 0, "verify", f.destinations[0]).Marker.Partial)
+	require.True(t, harness.RequireDocument[verification](f, 0, "verify", f.destinations[0]).Marker.Partial)
 	f.requireDone(f.runCopy(0, "--max-cost", "1", "--publish-last", "Done"))
 }
 
@@ -128,7 +128,7 @@ func checkSentinelWithdrawal(t *testing.T, flags ...string) {
 	f := newFixture(t)
 	f.writeSourceKeys("changed/Done", "changed/reads", "unchanged/Done", "unchanged/reads")
 	flags = append(flags, "--max-cost", "1", "--publish-last", "Done")
-	f.startCluster()
+	f.StartCluster()
 	f.runCopy(0, flags...)
 	for index := range 20 {
 		f.writeSourceFile(fmt.Sprint("changed/lane-", index), generateBytes(500_000))
@@ -174,10 +174,10 @@ func TestPartnerThatTakesEachSampleAtItsSentinelGetsItOnce(t *testing.T) {
 		return err
 	})
 	flags := []string{"--max-cost", "1", "--publish-last", "Done", "--deliver-once", "--compress", "off"}
-	f.startCluster("--coordinators", "3")
+	f.StartCluster("--coordinators", "3")
 	job := f.runCopy(0, append(flags, "--detach")...)
 	waitForSamples := func(count int64) {
-		f.waitUntil("samples are taken", func() bool { return takenCount.Load() >= count })
+		f.WaitUntil("samples are taken", func() bool { return takenCount.Load() >= count })
 	}
 
 	waitForSamples(sampleCount / 10)
@@ -185,11 +185,11 @@ func TestPartnerThatTakesEachSampleAtItsSentinelGetsItOnce(t *testing.T) {
 	waitForSamples(sampleCount / 3)
 	f.killNodes(func(node harness.Node) bool { return node.Region == destinationRegions[0] })
 	waitForSamples(sampleCount / 2)
-	job = fetchDocument[harness.Job](f, 0, "job", "status", job.ID)
+	job = f.GetJob(job.ID)
 	require.Less(t, job.Destinations[0].BytesVerified, job.BytesTotal-sampleBytes,
 		"sentinels must precede the last sample")
 	f.killNodes(func(node harness.Node) bool { return node.Leader })
-	require.Equal(t, "done", fetchDocument[harness.Job](f, 0, "job", "wait", job.ID).State)
+	require.Equal(t, "done", f.RunJobCommand(0, "job", "wait", job.ID).State)
 
 	writeSample(sampleCount)
 	require.EqualValues(t, 3, f.runCopy(0, flags...).Destinations[0].ObjectsNeeded)

@@ -36,7 +36,7 @@ func TestDirectoriesKeepGroupAndOtherPermissions(t *testing.T) {
 	require.NoError(t, os.Chmod(filepath.Join(existing, "private"), fs.ModeSticky|0o755))
 	require.NoError(t, os.Chmod(existing, 0o755))
 
-	result := f.cli.RunCommand(f.ctx, f.buildCopyArguments("--max-cost", "1")...)
+	result := f.RunCommand(f.buildCopyArguments("--max-cost", "1")...)
 	require.Zero(t, result.ExitCode, result.Stderr)
 	for key, mode := range modes {
 		requireMode(t, mode, filepath.Join(f.destinations[0], key))
@@ -44,7 +44,7 @@ func TestDirectoriesKeepGroupAndOtherPermissions(t *testing.T) {
 	requireMode(t, fs.ModeSticky|0o700, filepath.Join(existing, "private"))
 	requireMode(t, 0o711, existing)
 	require.Contains(t, result.Stdout+result.Stderr, "its mode is now 0711")
-	requireMode(t, 0o700, filepath.Join(f.cli.StateDirectory, "work"))
+	requireMode(t, 0o700, filepath.Join(f.CLI.StateDirectory, "work"))
 }
 
 func TestRerunCopiesAChangeOfOnlyADirectoryMode(t *testing.T) {
@@ -88,7 +88,7 @@ func TestRerunRemovesOnlyExposingBitsFromARootWhoseModeTheUserSet(t *testing.T) 
 	}
 	for _, step := range steps {
 		require.NoError(t, os.Chmod(f.source, step.source))
-		result := f.cli.RunCommand(f.ctx, f.buildCopyArguments("--max-cost", "1")...)
+		result := f.RunCommand(f.buildCopyArguments("--max-cost", "1")...)
 		require.Zero(t, result.ExitCode, result.Stderr)
 		requireMode(t, step.expected, f.destinations[0])
 		requireMode(t, step.expectedForUser, f.destinations[1])
@@ -141,8 +141,8 @@ func TestHardLinkedCopiesWithAnotherTimeAreAdopted(t *testing.T) {
 
 func TestStateDirectoryInsideDestinationIsRejected(t *testing.T) {
 	f := newFixture(t)
-	f.cli.StateDirectory = filepath.Join(f.destinations[1], "state")
-	result := f.cli.RunCommand(f.ctx, f.buildCopyArguments("--max-cost", "1")...)
+	f.CLI.StateDirectory = filepath.Join(f.destinations[1], "state")
+	result := f.RunCommand(f.buildCopyArguments("--max-cost", "1")...)
 	require.Equal(t, 2, result.ExitCode, result.Stderr)
 	require.Contains(t, result.Stderr, "--state-dir")
 	require.NoDirExists(t, f.destinations[1])

@@ -57,7 +57,7 @@ func TestStickyRootThatWouldExposeTheSourceGetsNoObject(t *testing.T) {
 	require.NoError(t, os.Mkdir(f.destinations[0], 0o777))
 	require.NoError(t, os.Chmod(f.destinations[0], fs.ModeSticky|0o777))
 
-	result := f.cli.RunCommand(f.ctx, f.buildCopyArguments("--max-cost", "1")...)
+	result := f.RunCommand(f.buildCopyArguments("--max-cost", "1")...)
 	require.NotZero(t, result.ExitCode)
 	require.Contains(t, result.Stdout+result.Stderr, "copy into a new subdirectory")
 	require.NoFileExists(t, filepath.Join(f.destinations[0], "secret"))

@@ -46,7 +46,7 @@ type jobReport struct {
 // getStatuses returns the status of each of the job's objects at one destination, by key.
 func (f *fixture) getStatuses(job harness.Job, destinationIndex int) map[string]string {
 	statuses := map[string]string{}
-	for _, object := range fetchDocument[jobReport](f, 0, "job", "report", job.ID,
+	for _, object := range harness.RequireDocument[jobReport](f, 0, "job", "report", job.ID,
 		"--destination", destinationRegions[destinationIndex]).Objects {
 		statuses[object.Key] = object.Status
 	}
@@ -60,7 +60,7 @@ func TestNextCopyRepairsExactlyWhatVerifyFound(t *testing.T) {
 	f.writeSourceFile("flipped", content)
 	first := f.runCopy(0, "--max-cost", "1")
 	require.EqualValues(t, 3,
-		fetchDocument[verification](f, 0, "verify", destinationRegions[1]+"="+f.destinations[1]).ObjectsVerified)
+		harness.RequireDocument[verification](f, 0, "verify", destinationRegions[1]+"="+f.destinations[1]).ObjectsVerified)
 
 	flippedPath := filepath.Join(f.destinations[1], "flipped")
 	info, err := os.Stat(flippedPath)
@@ -70,7 +70,7 @@ func TestNextCopyRepairsExactlyWhatVerifyFound(t *testing.T) {
 	require.NoError(t, os.Chtimes(flippedPath, info.ModTime(), info.ModTime()))
 	require.NoError(t, os.Remove(filepath.Join(f.destinations[1], "lane/missing")))
 	require.Equal(t, []objectStatus{{Key: "flipped", Status: "altered"}, {Key: "lane/missing", Status: "missing"}},
-		fetchDocument[verification](f, 1, "verify", f.destinations[1]).Problems)
+		harness.RequireDocument[verification](f, 1, "verify", f.destinations[1]).Problems)
 
 	// The file has another version, so it may be the recipient's edit.
 	require.Equal(t, map[string]string{"flipped": "failed", "intact": "unchanged", "lane/missing": "copied"},
@@ -82,8 +82,8 @@ func TestNextCopyRepairsExactlyWhatVerifyFound(t *testing.T) {
 		f.getStatuses(repair, 1))
 	require.Equal(t, map[string]string{"flipped": "copied", "intact": "copied", "lane/missing": "copied"},
 		f.getStatuses(first, 1))
-	require.True(t, fetchDocument[verification](f, 0, "verify", f.destinations[1]).Complete)
-	require.False(t, fetchDocument[verification](f, 1, "verify", f.source).Complete)
+	require.True(t, harness.RequireDocument[verification](f, 0, "verify", f.destinations[1]).Complete)
+	require.False(t, harness.RequireDocument[verification](f, 1, "verify", f.source).Complete)
 }
 
 func TestReportFormatsKeepEveryKey(t *testing.T) {
@@ -98,7 +98,7 @@ func TestReportFormatsKeepEveryKey(t *testing.T) {
 	keys = append(keys, "large", "link")
 	job := f.runCopy(0, "--max-cost", "1")
 	readReport := func(format string) string {
-		result := f.cli.RunCommand(f.ctx, "job", "report", job.ID, "--format", format, "--destination", destinationRegions[0])
+		result := f.RunCommand("job", "report", job.ID, "--format", format, "--destination", destinationRegions[0])
 		require.Zero(t, result.ExitCode, result.Stderr)
 		require.True(t, format == "b3sum" || !strings.ContainsAny(result.Stdout, "\x1b\u009b\r"),
 			"control character in format %s", format)
@@ -123,9 +123,9 @@ func TestReportFormatsKeepEveryKey(t *testing.T) {
 	require.ElementsMatch(t, keys, rowKeys)
 	require.Regexp(t, `(?s)gcp:west +14 +0.*Share of gcp:west`, readReport("text"))
 	require.Regexp(t, `(?s)gcp:west +14 +0.*Link aws:source -> .*VMs in aws:source.*Retries`,
-		f.cli.RunCommand(f.ctx, "job", "report", job.ID).Stdout)
+		f.RunCommand("job", "report", job.ID).Stdout)
 
-	bill := fetchDocument[jobReport](f, 0, "job", "report", job.ID, "--format", "bill").Bill
+	bill := harness.RequireDocument[jobReport](f, 0, "job", "report", job.ID, "--format", "bill").Bill
 	totalUSD := bill.RequestsUSD + bill.ForfeitedUSD
 	for _, charge := range append(bill.Links, bill.VMs...) {
 		totalUSD += charge.USD
@@ -133,7 +133,7 @@ func TestReportFormatsKeepEveryKey(t *testing.T) {
 	require.InDelta(t, job.SpentUSD, totalUSD, 1e-12)
 
 	harness.SkipWithoutPrograms(t, "b3sum")
-	check := exec.CommandContext(f.ctx, "b3sum", "-c")
+	check := exec.CommandContext(f.Ctx, "b3sum", "-c")
 	check.Dir = f.destinations[0]
 	check.Stdin = strings.NewReader(readReport("b3sum"))
 	output, err := check.CombinedOutput()
@@ -191,12 +191,12 @@ func TestCopyForgetsOnlyObjectsDeletedFromBothSides(t *testing.T) {
 		}
 	}
 	f.runCopy(0, "--max-cost", "1", "--exclude", "unselected")
-	result := fetchDocument[verification](f, 0, "verify", f.destinations[0])
+	result := harness.RequireDocument[verification](f, 0, "verify", f.destinations[0])
 	require.Equal(t, []objectStatus{
 		{Key: "only-source", Status: "removed_at_source"}, {Key: "unselected", Status: "excluded_and_removed"},
 	}, result.Notices)
 	require.EqualValues(t, 2, result.ObjectsVerified)
-	require.EqualValues(t, 5, fetchDocument[verification](f, 0, "verify", f.destinations[1]).ObjectsVerified)
+	require.EqualValues(t, 5, harness.RequireDocument[verification](f, 0, "verify", f.destinations[1]).ObjectsVerified)
 }
 
 func TestNewReceiptsSupersedeThoseOfAClockThatWasAhead(t *testing.T) {
@@ -210,5 +210,5 @@ func TestNewReceiptsSupersedeThoseOfAClockThatWasAhead(t *testing.T) {
 
 	f.writeSourceFile("a", []byte("edited"))
 	f.requireDone(f.runCopy(0, "--max-cost", "1"))
-	require.True(t, fetchDocument[verification](f, 0, "verify", f.destinations[1]).Complete)
+	require.True(t, harness.RequireDocument[verification](f, 0, "verify", f.destinations[1]).Complete)
 }

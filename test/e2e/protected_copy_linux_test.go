@@ -7,21 +7,23 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/test/harness"
 )
 
 // denyDirectoryWrites makes a directory of the first destination read-only, and returns a function that undoes that.
 func (f *fixture) denyDirectoryWrites(relativePath string) (allowWrites func()) {
 	path := filepath.Join(f.destinations[0], relativePath)
-	require.NoError(f.t, os.Chmod(path, 0o555))
+	require.NoError(f.T, os.Chmod(path, 0o555))
 	allowWrites = func() { _ = os.Chmod(path, 0o755) } // A job may have deleted the directory.
-	f.t.Cleanup(allowWrites)
+	f.T.Cleanup(allowWrites)
 	return allowWrites
 }
 
 func TestFileThatCannotBeDeletedIsKeptAndNamed(t *testing.T) {
 	runInUserNamespace(t, 1000, func(f *fixture) {
 		f.writeSourceKeys("held/file", "held/kept", "removed")
-		require.NoError(f.t, os.Mkdir(filepath.Join(f.source, "held/empty"), 0o755))
+		require.NoError(f.T, os.Mkdir(filepath.Join(f.source, "held/empty"), 0o755))
 		f.runCopy(0, "--max-cost", "1")
 		allowWrites := f.denyDirectoryWrites("held")
 		for _, key := range []string{"held/file", "held/empty", "removed"} {
@@ -30,15 +32,15 @@ func TestFileThatCannotBeDeletedIsKeptAndNamed(t *testing.T) {
 		f.writeSourceKeys("new")
 
 		warnings := f.deleteAndListWarnings()
-		require.Len(f.t, warnings, 1)
-		require.Contains(f.t, warnings[0], "could not be deleted")
-		require.FileExists(f.t, filepath.Join(f.destinations[0], "held/file"))
-		require.NoFileExists(f.t, filepath.Join(f.destinations[0], "removed"))
+		require.Len(f.T, warnings, 1)
+		require.Contains(f.T, warnings[0], "could not be deleted")
+		require.FileExists(f.T, filepath.Join(f.destinations[0], "held/file"))
+		require.NoFileExists(f.T, filepath.Join(f.destinations[0], "removed"))
 		f.requireCopiesExist("new")
 
 		allowWrites()
 		f.requireDone(f.runCopy(0, "--max-cost", "1", "--delete"))
-		require.NoDirExists(f.t, filepath.Join(f.destinations[0], "held/empty"))
+		require.NoDirExists(f.T, filepath.Join(f.destinations[0], "held/empty"))
 	})
 }
 
@@ -50,9 +52,9 @@ func TestSentinelFileThatCannotBeWithdrawnFailsOnlyTheChangesOfItsDirectory(t *t
 		allowWrites := f.denyDirectoryWrites("run")
 		f.writeSourceKeys("run/lane/second", "week2/data")
 
-		require.Equal(f.t, "failed", f.runCopy(1, flags...).State)
-		require.FileExists(f.t, filepath.Join(f.destinations[0], "run/DONE"))
-		require.NoFileExists(f.t, filepath.Join(f.destinations[0], "run/lane/second"))
+		require.Equal(f.T, "failed", f.runCopy(1, flags...).State)
+		require.FileExists(f.T, filepath.Join(f.destinations[0], "run/DONE"))
+		require.NoFileExists(f.T, filepath.Join(f.destinations[0], "run/lane/second"))
 		f.requireCopiesExist("week2/data")
 
 		allowWrites()
@@ -67,7 +69,7 @@ func TestNestedCopyDoesNotChangeWhileItsMarkerCannotBeWithdrawn(t *testing.T) {
 		f.denyDirectoryWrites("nested/.hopcopy")
 		f.writeSourceKeys("nested/second")
 		f.runCopy(4, "--max-cost", "1")
-		require.NoFileExists(f.t, filepath.Join(f.destinations[0], "nested/second"))
+		require.NoFileExists(f.T, filepath.Join(f.destinations[0], "nested/second"))
 	})
 }
 
@@ -81,29 +83,29 @@ func TestSentinelThatStaysOverADeferredObjectFailsByName(t *testing.T) {
 		f.writeSourceKeys(otherKeys...)
 		modTime := time.Now().Add(-2 * time.Hour)
 		for _, key := range otherKeys {
-			require.NoError(f.t, os.Chtimes(filepath.Join(f.source, key), modTime, modTime))
+			require.NoError(f.T, os.Chtimes(filepath.Join(f.source, key), modTime, modTime))
 		}
 		f.writeSourceKeys("run/late")
 		flags = append(flags, "--min-age", "1h")
 
 		for _, jobFlags := range [][]string{flags, append(flags, "--delete")} {
-			job := fetchDocument[struct {
+			job := harness.RequireDocument[struct {
 				State, Reason string
 				Warnings      []string
 				ObjectsFailed int `json:"objects_failed"`
 			}](f, 1, f.buildCopyArguments(jobFlags...)...)
-			require.Equal(f.t, "failed", job.State)
-			require.Zero(f.t, job.ObjectsFailed, "its row is deferred")
-			require.Contains(f.t, job.Reason, `"run/DONE"`)
-			require.Len(f.t, job.Warnings, 1)
-			require.Contains(f.t, job.Warnings[0], "sentinel")
-			require.Contains(f.t, job.Warnings[0], `"run/DONE"`)
+			require.Equal(f.T, "failed", job.State)
+			require.Zero(f.T, job.ObjectsFailed, "its row is deferred")
+			require.Contains(f.T, job.Reason, `"run/DONE"`)
+			require.Len(f.T, job.Warnings, 1)
+			require.Contains(f.T, job.Warnings[0], "sentinel")
+			require.Contains(f.T, job.Warnings[0], `"run/DONE"`)
 			f.requireCopiesExist(otherKeys...)
-			require.FileExists(f.t, filepath.Join(f.destinations[0], "run/DONE"))
+			require.FileExists(f.T, filepath.Join(f.destinations[0], "run/DONE"))
 		}
 
 		allowWrites()
-		require.Equal(f.t, "done", f.runCopy(0, flags...).State)
-		require.NoFileExists(f.t, filepath.Join(f.destinations[0], "run/DONE"))
+		require.Equal(f.T, "done", f.runCopy(0, flags...).State)
+		require.NoFileExists(f.T, filepath.Join(f.destinations[0], "run/DONE"))
 	})
 }

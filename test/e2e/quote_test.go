@@ -20,8 +20,8 @@ import (
 const builtinPlanCommand = "plan --from aws:us-east-1 --to gcp:europe-west1 --to azure:koreacentral "
 
 func (f *fixture) planWithBuiltinProfile(expectedExitCode int, flags string) harness.Plan {
-	f.t.Helper()
-	return harness.RequireDocument[harness.Plan](f.ctx, f.t, harness.CLI{Binary: binaryPath}, expectedExitCode,
+	f.T.Helper()
+	return harness.RequireDocument[harness.Plan](f.WithCLI(harness.CLI{Binary: binaryPath}), expectedExitCode,
 		strings.Fields(builtinPlanCommand+flags)...)
 }
 
@@ -35,9 +35,9 @@ func newEndpointMesh() profiletest.Mesh {
 }
 
 func (f *fixture) useMesh(mesh profiletest.Mesh) (directory string) {
-	directory = f.t.TempDir()
-	require.NoError(f.t, mesh.BuildProfile().Save(directory))
-	f.cli.Flags = []string{"--profile", directory}
+	directory = f.T.TempDir()
+	require.NoError(f.T, mesh.BuildProfile().Save(directory))
+	f.CLI.Flags = []string{"--profile", directory}
 	return directory
 }
 
@@ -50,7 +50,7 @@ func TestBuiltinProfileQuotesRequestFeesAndTheWriteRamp(t *testing.T) {
 func TestSmallPlanIsNeverSlowerAtAHigherCap(t *testing.T) {
 	f := newFixture(t)
 	for _, size := range []string{"1MB", "1GB"} {
-		flags := "--from gcp:australia-southeast1 --state-dir " + f.cli.StateDirectory + " --size " + size + " --max-cost "
+		flags := "--from gcp:australia-southeast1 --state-dir " + f.CLI.StateDirectory + " --size " + size + " --max-cost "
 		minCost := f.planWithBuiltinProfile(harness.ExitRefused, flags+"0").MinCostUSD
 		var previous harness.Plan
 		for _, factor := range []float64{1, 1.01, 1.03, 1.1, 1.3, 2, 10} {
@@ -69,7 +69,7 @@ func TestProfileWithAMisspelledColumnOrAnEndlessRowIsRejected(t *testing.T) {
 		"a row exceeds the limit":    bytes.Repeat([]byte(","), int(30*units.MB)),
 	} {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, "links.csv"), content, 0o644))
-		result := f.cli.RunCommand(f.ctx, "profile", "validate")
+		result := f.RunCommand("profile", "validate")
 		assert.Equal(t, 2, result.ExitCode, cause)
 		assert.Contains(t, result.Stderr, cause)
 	}
@@ -102,8 +102,7 @@ func TestDirectCopyIsNotReplannedWhenTheFirstDestinationIsUpToDate(t *testing.T)
 	f.destinations = both[:1]
 	f.runCopy(0, "--max-cost", "1", "--scale", "20")
 	f.destinations = both
-	result := f.cli.RunCommand(f.ctx,
-		f.buildCopyArguments("--min-gbps", "0.001", "--strategy", "direct", "--scale", "1")...)
+	result := f.RunCommand(f.buildCopyArguments("--min-gbps", "0.001", "--strategy", "direct", "--scale", "1")...)
 	job, err := harness.DecodeResult[harness.Job](result, 0)
 	require.Empty(t, job.FindEvents("floor_missed"))
 	require.NoError(t, err)

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/test/harness"
 )
 
 func TestJobsQuoteOmitsTheMarginForItsCleanup(t *testing.T) {
@@ -14,7 +16,7 @@ func TestJobsQuoteOmitsTheMarginForItsCleanup(t *testing.T) {
 	mesh.Region.VMMinimumBilling = time.Hour
 	f.useMesh(mesh)
 	f.writeSourceKeys("reads")
-	job := fetchDocument[struct {
+	job := harness.RequireDocument[struct {
 		SpentUSD float64 `json:"spent_usd"`
 		Plan     struct {
 			CostUSD      float64 `json:"cost_usd"`

@@ -28,14 +28,10 @@ func (f *fixture) submitRunJob(flags ...string) string {
 	return f.runCopy(0, append(append(flags, "--detach"), runFlags...)...).ID
 }
 
-func (f *fixture) getJob(id string) harness.Job {
-	return fetchDocument[harness.Job](f, 0, "job", "status", id)
-}
-
 // runSharedRootJobs runs jobs for run1 and run2 at once, and kills their gateways and the coordinator. A job for the
 // subdirectory run3 and one for the root follow them. It returns the last one.
 func (f *fixture) runSharedRootJobs(listMetadata func(directory string) string) harness.Job {
-	f.startCluster()
+	f.StartCluster()
 	// The listings claim the first destination, and wait for the second.
 	f.changeRegionLinks(destinationRegions[1], "--cut")
 	ids := []string{f.submitRunJob("--directory", "run1"), f.submitRunJob("--directory", "run2/")}
@@ -45,29 +41,29 @@ func (f *fixture) runSharedRootJobs(listMetadata func(directory string) string) 
 		f.destinations[1] + "/run3",
 	}
 	ids = append(ids, nested.submitRunJob(), f.submitRunJob())
-	f.waitUntil("both jobs own their directories", func() bool {
+	f.WaitUntil("both jobs own their directories", func() bool {
 		return strings.Count(listMetadata("ranges"), "owner.json") == 2
 	})
-	require.Contains(f.t, f.getJob(ids[3]).Reason, "waiting for job "+ids[2])
-	require.Zero(f.t, f.getInvoice(f.getJob(ids[3])).TotalUSD)
+	require.Contains(f.T, f.GetJob(ids[3]).Reason, "waiting for job "+ids[2])
+	require.Zero(f.T, f.getInvoice(f.GetJob(ids[3])).TotalUSD)
 
 	f.changeRegionLinks(destinationRegions[1], "--heal")
-	f.waitUntil("a job writes", func() bool { return listMetadata("receipts") != "" })
-	require.NoError(f.t, f.cli.KillCluster(f.ctx))
-	f.startCluster()
+	f.WaitUntil("a job writes", func() bool { return listMetadata("receipts") != "" })
+	require.NoError(f.T, f.CLI.KillCluster(f.Ctx))
+	f.StartCluster()
 	var job harness.Job
 	for _, id := range ids {
-		job = fetchDocument[harness.Job](f, 0, "job", "wait", id)
+		job = f.RunJobCommand(0, "job", "wait", id)
 		f.requireWithinCap(job)
 	}
 	for index, destination := range f.destinations {
-		require.EqualValues(f.t, 4, job.Destinations[index].ObjectsNeeded, "the root job sends only run4")
-		verified := fetchDocument[verification](f, 0, "verify", destination)
-		require.True(f.t, verified.Complete)
-		require.False(f.t, verified.Marker.Partial)
-		require.EqualValues(f.t, 16, verified.ObjectsVerified)
+		require.EqualValues(f.T, 4, job.Destinations[index].ObjectsNeeded, "the root job sends only run4")
+		verified := harness.RequireDocument[verification](f, 0, "verify", destination)
+		require.True(f.T, verified.Complete)
+		require.False(f.T, verified.Marker.Partial)
+		require.EqualValues(f.T, 16, verified.ObjectsVerified)
 	}
-	require.Empty(f.t, listMetadata("ranges"))
+	require.Empty(f.T, listMetadata("ranges"))
 	return job
 }
 
@@ -101,7 +97,7 @@ func TestJobsForRunsAndForTheRootShareABucketUnderKills(t *testing.T) {
 func TestJobForADirectoryChangesNothingOutsideIt(t *testing.T) {
 	f := newFixture(t)
 	f.writeSourceKeys("run1/old", "run1/kept", "run10/old", "run2/edited")
-	f.startCluster()
+	f.StartCluster()
 	f.runCopy(0, "--max-cost", "1")
 	require.NoError(t, os.Remove(filepath.Join(f.source, "run1/old")))
 	require.NoError(t, os.RemoveAll(filepath.Join(f.source, "run10")))
@@ -110,12 +106,12 @@ func TestJobForADirectoryChangesNothingOutsideIt(t *testing.T) {
 
 	job := f.runCopy(0, "--max-cost", "1", "--directory", "run1", "--delete")
 	require.EqualValues(t, 2, job.ObjectsTotal)
-	require.Regexp(t, `Directories +run1/`, f.cli.RunCommand(f.ctx, "job", "status", job.ID).Stdout)
+	require.Regexp(t, `Directories +run1/`, f.RunCommand("job", "status", job.ID).Stdout)
 	for _, destination := range f.destinations {
 		require.NoError(t, dataset.CompareTrees(f.source+"/run1", destination+"/run1"))
 		require.FileExists(t, destination+"/run10/old")
 		require.Error(t, dataset.CompareTrees(f.source+"/run2", destination+"/run2"))
-		verified := fetchDocument[verification](f, 0, "verify", destination)
+		verified := harness.RequireDocument[verification](f, 0, "verify", destination)
 		require.True(t, verified.Marker.Partial)
 		require.EqualValues(t, 4, verified.ObjectsVerified)
 	}
@@ -123,14 +119,14 @@ func TestJobForADirectoryChangesNothingOutsideIt(t *testing.T) {
 	require.Equal(
 		t,
 		2,
-		f.cli.RunCommand(f.ctx, f.buildCopyArguments("--max-cost", "1", "--directory", "../x")...).ExitCode,
+		f.RunCommand(f.buildCopyArguments("--max-cost", "1", "--directory", "../x")...).ExitCode,
 	)
 }
 
 func TestJobForADirectoryFailsInsteadOfChangingItUnderASentinel(t *testing.T) {
 	f := newFixture(t)
 	f.writeSourceKeys("run/DONE", "run/lane/a")
-	f.startCluster()
+	f.StartCluster()
 	f.runCopy(0, runFlags...)
 	f.writeSourceKeys("run/lane/b")
 	require.Contains(t, f.runCopy(1, append(runFlags, "--directory", "run/lane")...).Reason, `copy all of "/run/"`)

@@ -26,14 +26,14 @@ func TestJobFinishesAfterGatewayIsKilled(t *testing.T) {
 		t.Run(region, func(t *testing.T) {
 			f, process, _ := startLongCopy(t)
 			require.NoError(t, syscall.Kill(f.findGateway(region).PID, syscall.SIGKILL))
-			f.requireDone(f.waitForJob(process, 0))
+			f.requireDone(f.WaitForJob(process, 0))
 		})
 	}
 }
 
 func TestSameCommandResumesAfterAllProcessesAreKilled(t *testing.T) {
 	f, process, before := startLongCopy(t)
-	nodes := f.listNodes()
+	nodes := f.GetStatus().Nodes
 	require.NoError(t, process.Process.Kill())
 	for _, node := range nodes {
 		if node.PID > 0 {
@@ -42,7 +42,7 @@ func TestSameCommandResumesAfterAllProcessesAreKilled(t *testing.T) {
 		}
 	}
 	process.WaitForResult()
-	f.waitUntil("all processes have exited", func() bool { return len(f.listNodes()) == 0 })
+	f.WaitUntil("all processes have exited", func() bool { return len(f.GetStatus().Nodes) == 0 })
 	inodes := f.readInodes()
 
 	after := f.runCopy(0, "--max-cost", "0.025")
@@ -53,34 +53,34 @@ func TestSameCommandResumesAfterAllProcessesAreKilled(t *testing.T) {
 
 func TestInterruptLeavesNoProcessAndKeepsProgress(t *testing.T) {
 	f, process, before := startLongCopy(t)
-	nodes := f.listNodes()
+	nodes := f.GetStatus().Nodes
 	require.NoError(t, process.Process.Signal(os.Interrupt))
 	result := process.WaitForResult()
 	require.Equal(t, harness.ExitPaused, result.ExitCode)
 	require.Contains(t, result.Stderr, "interrupted")
-	require.Empty(t, f.listNodes())
+	require.Empty(t, f.GetStatus().Nodes)
 	for _, node := range nodes {
-		f.waitUntil(node.ID+" has been reaped", func() bool { return node.PID == 0 || syscall.Kill(node.PID, 0) != nil })
+		f.WaitUntil(node.ID+" has been reaped", func() bool { return node.PID == 0 || syscall.Kill(node.PID, 0) != nil })
 	}
-	f.requireDone(fetchDocument[harness.Job](f, 0, "job", "resume", before.ID))
+	f.requireDone(f.RunJobCommand(0, "job", "resume", before.ID))
 }
 
 func TestPausedJobReleasesGatewaysAndResumes(t *testing.T) {
 	f, process, job := startLongCopy(t)
-	f.startCluster()
-	paused := fetchDocument[harness.Job](f, 0, "job", "pause", job.ID)
-	require.Equal(t, "paused", f.waitForJob(process, 4).State)
-	require.Len(t, f.listNodes(), 2, "only the coordinator and the emulator remain")
+	f.StartCluster()
+	paused := f.RunJobCommand(0, "job", "pause", job.ID)
+	require.Equal(t, "paused", f.WaitForJob(process, 4).State)
+	require.Len(t, f.GetStatus().Nodes, 2, "only the coordinator and the emulator remain")
 	f.requireWithinCap(paused)
-	f.requireDone(fetchDocument[harness.Job](f, 0, "job", "resume", job.ID))
+	f.requireDone(f.RunJobCommand(0, "job", "resume", job.ID))
 }
 
 func TestCancelRemovesStagedParts(t *testing.T) {
 	f := newFixture(t)
 	f.writeSourceFile("large", generateBytes(80e6))
 	process, job := f.startCopy("--max-cost", "1")
-	require.Equal(t, "canceled", fetchDocument[harness.Job](f, 0, "job", "cancel", job.ID).State)
-	f.requireWithinCap(f.waitForJob(process, 1))
+	require.Equal(t, "canceled", f.RunJobCommand(0, "job", "cancel", job.ID).State)
+	f.requireWithinCap(f.WaitForJob(process, 1))
 	for _, destination := range f.destinations {
 		require.NoError(t, filepath.Walk(destination, func(path string, info fs.FileInfo, err error) error {
 			require.True(t, err != nil || info.IsDir() || info.Size() < 1024, "%s remains", path)
@@ -93,7 +93,7 @@ func TestClusterUpReplacesAnEmulatorThatWasJustKilled(t *testing.T) {
 	f := newFixture(t)
 	previousPID := 0
 	for range 5 {
-		nodes := f.startCluster().Nodes
+		nodes := f.StartCluster().Nodes
 		require.Len(t, nodes, 2)
 		require.NotContains(t, []int{0, previousPID}, nodes[1].PID)
 		previousPID = nodes[1].PID
@@ -104,9 +104,9 @@ func TestClusterUpReplacesAnEmulatorThatWasJustKilled(t *testing.T) {
 func TestClusterUpReplacesACoordinatorThatIsStillExiting(t *testing.T) {
 	f := newFixture(t)
 	lock := f.acquireLock("coordinator-1")
-	process := f.cli.StartCommand(f.ctx, "cluster", "up", "--detach", "--coordinators", "3", "--json")
-	f.waitUntil("the other coordinators start", func() bool {
-		_, err := os.Stat(filepath.Join(f.cli.StateDirectory, "coordinator-3"))
+	process := f.StartCommand("cluster", "up", "--detach", "--coordinators", "3", "--json")
+	f.WaitUntil("the other coordinators start", func() bool {
+		_, err := os.Stat(filepath.Join(f.CLI.StateDirectory, "coordinator-3"))
 		return err == nil
 	})
 	require.NoError(t, lock.Close())

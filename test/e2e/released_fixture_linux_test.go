@@ -36,7 +36,7 @@ import (
 // Its files have new versions, and its S3 objects their original ones.
 type releasedFixture struct {
 	*fixture
-	commit, root string
+	commit, archiveRoot string
 }
 
 // releasedBucketAddress is that of the S3 server with which the fixtures were generated.
@@ -57,7 +57,7 @@ func runOnArchives(t *testing.T, commits []string, suffix, root string, runTest 
 			attributes := buildUserNamespaceAttributes(0)
 			attributes.Cloneflags |= syscall.CLONE_NEWNET
 			runInNamespace(t, attributes, func(base *fixture) {
-				f := releasedFixture{fixture: base, commit: commit, root: root}
+				f := releasedFixture{fixture: base, commit: commit, archiveRoot: root}
 				f.extractArchive("testdata/released/" + commit + suffix)
 				runTest(t, f)
 			})
@@ -67,26 +67,26 @@ func runOnArchives(t *testing.T, commits []string, suffix, root string, runTest 
 
 func (f releasedFixture) extractArchive(archivePath string) {
 	// A job records the mount point and the file system type of its directories.
-	mountPoint := filepath.Dir(f.root)
+	mountPoint := filepath.Dir(f.archiveRoot)
 	if err := syscall.Mount("tmpfs", mountPoint, "tmpfs", 0, ""); err != nil {
-		f.t.Skip("cannot mount a tmpfs:", err)
+		f.T.Skip("cannot mount a tmpfs:", err)
 	}
 	if err := syscall.Setxattr(mountPoint, "user.probe", []byte{1}, 0); err != nil {
-		f.t.Skip("tmpfs has extended attributes only from Linux 6.6:", err)
+		f.T.Skip("tmpfs has extended attributes only from Linux 6.6:", err)
 	}
-	f.source = filepath.Join(f.root, "source")
-	f.destinations = []string{filepath.Join(f.root, "west"), filepath.Join(f.root, "east")}
-	f.cli.StateDirectory = filepath.Join(f.root, "state")
-	f.cli.Flags = nil
-	require.NoError(f.t, os.MkdirAll(filepath.Join(f.cli.StateDirectory, "run"), 0o700))
+	f.source = filepath.Join(f.archiveRoot, "source")
+	f.destinations = []string{filepath.Join(f.archiveRoot, "west"), filepath.Join(f.archiveRoot, "east")}
+	f.CLI.StateDirectory = filepath.Join(f.archiveRoot, "state")
+	f.CLI.Flags = nil
+	require.NoError(f.T, os.MkdirAll(filepath.Join(f.CLI.StateDirectory, "run"), 0o700))
 	for _, arguments := range [][]string{
-		{"ip", "link", "set", "lo", "up"}, {"tar", "--xattrs", "-xzf", archivePath, "-C", f.root},
+		{"ip", "link", "set", "lo", "up"}, {"tar", "--xattrs", "-xzf", archivePath, "-C", f.archiveRoot},
 	} {
-		output, err := exec.CommandContext(f.ctx, arguments[0], arguments[1:]...).CombinedOutput()
+		output, err := exec.CommandContext(f.Ctx, arguments[0], arguments[1:]...).CombinedOutput()
 		if errors.Is(err, exec.ErrNotFound) {
-			f.t.Skip(err)
+			f.T.Skip(err)
 		}
-		require.NoError(f.t, err, "%s", output)
+		require.NoError(f.T, err, "%s", output)
 	}
 }
 
@@ -101,12 +101,12 @@ func (f releasedFixture) restoreClusterWithoutJobs() {
 }
 
 func (f releasedFixture) rewriteCluster(rewriteJobRecord func(value []byte) []byte) {
-	_, err := pki.CreateFiles(f.cli.StateDirectory)
-	require.NoError(f.t, err)
+	_, err := pki.CreateFiles(f.CLI.StateDirectory)
+	require.NoError(f.T, err)
 	// The claims are of other credentials.
-	require.NoError(f.t, os.RemoveAll(filepath.Join(f.cli.StateDirectory, "work/.hopcopy/claims")))
-	limitRecordDirectory := filepath.Join(f.cli.StateDirectory, "work/.hopcopy/marks")
-	require.NoError(f.t, filepath.WalkDir(limitRecordDirectory, func(path string, entry fs.DirEntry, err error) error {
+	require.NoError(f.T, os.RemoveAll(filepath.Join(f.CLI.StateDirectory, "work/.hopcopy/claims")))
+	limitRecordDirectory := filepath.Join(f.CLI.StateDirectory, "work/.hopcopy/marks")
+	require.NoError(f.T, filepath.WalkDir(limitRecordDirectory, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
 		}
@@ -128,8 +128,8 @@ func (f releasedFixture) rewriteCluster(rewriteJobRecord func(value []byte) []by
 // checkKnownFields checks that every field of a released record is still defined, or is explicitly reserved.
 func (f releasedFixture) checkKnownFields(name string, encoded []byte) {
 	var record wire.Record
-	assert.NoError(f.t, proto.Unmarshal(encoded, &record), name)
-	assert.NoError(f.t, protorange.Range(record.ProtoReflect(), func(path protopath.Values) error {
+	assert.NoError(f.T, proto.Unmarshal(encoded, &record), name)
+	assert.NoError(f.T, protorange.Range(record.ProtoReflect(), func(path protopath.Values) error {
 		message, isMessage := path.Index(-1).Value.Interface().(protoreflect.Message)
 		if !isMessage {
 			return nil
@@ -147,9 +147,9 @@ func (f releasedFixture) checkKnownFields(name string, encoded []byte) {
 
 // startBucketServer serves the fixture's buckets at releasedBucketAddress.
 func (f releasedFixture) startBucketServer(observers ...func(*http.Request)) {
-	server := *bucketserver.StartInDirectory(f.t, "s3", "source", filepath.Join(f.root, "s3"))
+	server := *bucketserver.StartInDirectory(f.T, "s3", "source", filepath.Join(f.archiveRoot, "s3"))
 	listener, err := net.Listen("tcp", releasedBucketAddress)
-	require.NoError(f.t, err)
+	require.NoError(f.T, err)
 	forwarder := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: server.Address})
 	proxy := http.Server{Handler: http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		for _, observe := range observers {
@@ -158,30 +158,27 @@ func (f releasedFixture) startBucketServer(observers ...func(*http.Request)) {
 		forwarder.ServeHTTP(response, request)
 	})}
 	go func() { _ = proxy.Serve(listener) }()
-	f.t.Cleanup(func() { require.NoError(f.t, proxy.Close()) })
+	f.T.Cleanup(func() { require.NoError(f.T, proxy.Close()) })
 	server.Address = releasedBucketAddress
-	f.cli.Environment = server.ListEnvironment()
+	f.CLI.Environment = server.ListEnvironment()
 }
 
 // readReleasedOutput returns a document that the released binary printed.
 func readReleasedOutput[Document any](f releasedFixture, name string) Document {
-	content, err := os.ReadFile(filepath.Join(f.root, "expected", name+".json"))
-	require.NoError(f.t, err)
+	content, err := os.ReadFile(filepath.Join(f.archiveRoot, "expected", name+".json"))
+	require.NoError(f.T, err)
 	document, err := harness.DecodeResult[Document](harness.Result{Stdout: string(content)}, 0)
-	require.NoError(f.t, err)
+	require.NoError(f.T, err)
 	return document
 }
 
 // requireReleasedOutput requires that a command prints every value that the released binary printed. It may add fields.
 func (f releasedFixture) requireReleasedOutput(name string, arguments ...string) {
 	actual := map[string]any{}
-	visitLeaves(
-		name,
-		fetchDocument[any](f.fixture, 0, arguments...),
-		func(path string, value any) { actual[path] = value },
-	)
+	document := harness.RequireDocument[any](f, 0, arguments...)
+	visitLeaves(name, document, func(path string, value any) { actual[path] = value })
 	visitLeaves(name, readReleasedOutput[any](f, name), func(path string, expected any) {
-		require.Equal(f.t, expected, actual[path], path)
+		require.Equal(f.T, expected, actual[path], path)
 	})
 }
 

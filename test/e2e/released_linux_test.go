@@ -28,21 +28,21 @@ func (f releasedFixture) requireResumableWithLostEdit(paused harness.Job) {
 	absentKeys := []string{"m-failed"}
 	expectedReason := `^1 of 8 objects failed.*"m-failed".*disappeared`
 	if f.commit != "c4617ce" { // The later releases had copied m-failed before it left the source.
-		require.NoError(f.t, os.Remove(filepath.Join(f.source, "edited")))
+		require.NoError(f.T, os.Remove(filepath.Join(f.source, "edited")))
 		absentKeys = append(absentKeys, "edited")
 		expectedReason = `^1 of 7 objects failed.*"edited".*disappeared`
 	}
-	job := fetchDocument[harness.Job](f.fixture, 1, "job", "resume", paused.ID)
-	require.Regexp(f.t, expectedReason, job.Reason)
-	require.Greater(f.t, job.SpentUSD, paused.SpentUSD)
+	job := f.RunJobCommand(1, "job", "resume", paused.ID)
+	require.Regexp(f.T, expectedReason, job.Reason)
+	require.Greater(f.T, job.SpentUSD, paused.SpentUSD)
 	job = f.runCopy(0, "--max-cost", "1")
 	for _, destination := range job.Destinations {
-		require.EqualValues(f.t, 1, destination.ObjectsNeeded)
+		require.EqualValues(f.T, 1, destination.ObjectsNeeded)
 	}
 	for _, destination := range f.destinations {
-		fetchDocument[verification](f.fixture, 0, "verify", destination)
+		harness.RequireDocument[verification](f, 0, "verify", destination)
 		for _, key := range absentKeys {
-			require.NoError(f.t, os.Remove(filepath.Join(destination, key)))
+			require.NoError(f.T, os.Remove(filepath.Join(destination, key)))
 		}
 	}
 	f.requireDone(job)
@@ -53,13 +53,14 @@ func (f releasedFixture) truncateLargeFiles() { f.writeSourceKeys("large", "z-la
 
 func TestReleasedDestinationVerifiesAndNeedsOnlyChanges(t *testing.T) {
 	runForEachRelease(t, func(t *testing.T, f releasedFixture) {
-		f.destinations = []string{filepath.Join(f.root, "complete")}
-		f.cli.Flags = []string{"--profile", "testdata/relay"}
-		f.cli.StateDirectory += "-new"
+		f.destinations = []string{filepath.Join(f.archiveRoot, "complete")}
+		f.CLI.Flags = []string{"--profile", "testdata/relay"}
+		f.CLI.StateDirectory += "-new"
 		f.requireReleasedOutput("verify", "verify", f.destinations[0])
 		f.truncateLargeFiles()
 		require.EqualValues(t, 5, f.runCopy(0, "--max-cost", "1").Destinations[0].ObjectsNeeded)
-		require.EqualValues(t, 9, fetchDocument[verification](f.fixture, 0, "verify", f.destinations[0]).ObjectsVerified)
+		require.EqualValues(t, 9, harness.RequireDocument[verification](f, 0, "verify",
+			f.destinations[0]).ObjectsVerified)
 	})
 }
 
@@ -70,7 +71,7 @@ func TestReleasedDoneJobsOpenReportAndVerify(t *testing.T) {
 		f.requireReleasedOutput("done-status", "job", "status", readReleasedOutput[harness.Job](f, "done-status").ID)
 		jobID := readReleasedOutput[harness.Job](f, "bucket-done-status").ID
 		f.requireReleasedOutput("bucket-done-status", "job", "status", jobID)
-		require.Regexp(t, `"is_complete": ?true`, f.cli.RunCommand(f.ctx, "job", "status", jobID, "--json").Stdout)
+		require.Regexp(t, `"is_complete": ?true`, f.RunCommand("job", "status", jobID, "--json").Stdout)
 		f.requireReleasedOutput("bucket-done-report", "job", "report", jobID)
 		f.requireReleasedOutput("bucket-verify", "verify", "s3://data/complete")
 	})
@@ -100,23 +101,23 @@ func TestReleasedSpendLimitRecordRestoresAJobWithoutRecords(t *testing.T) {
 func TestReleasedSegmentsNeedIntentsAndFindTheirStagedParts(t *testing.T) {
 	runForEachRelease(t, func(t *testing.T, f releasedFixture) {
 		openStore := func(path string) store.Store {
-			opened, err := backend.Open(f.ctx, filepath.Join(f.root, path), store.Options{})
+			opened, err := backend.Open(f.Ctx, filepath.Join(f.archiveRoot, path), store.Options{})
 			require.NoError(t, err)
 			t.Cleanup(func() { require.NoError(t, opened.Close()) })
 			return opened
 		}
 		jobID := readReleasedOutput[harness.Job](f, "status").ID
-		writer, err := openStore("west").OpenWriter(f.ctx, jobID, "gateway")
+		writer, err := openStore("west").OpenWriter(f.Ctx, jobID, "gateway")
 		require.NoError(t, err)
 		defer writer.Close()
 		partCounts := map[string]int{}
-		for segment, err := range migration.OpenManifest(openStore("state/work"), jobID, 2).StreamPass(1).Iterate(f.ctx) {
+		for segment, err := range migration.OpenManifest(openStore("state/work"), jobID, 2).StreamPass(1).Iterate(f.Ctx) {
 			require.NoError(t, err)
 			for _, entry := range segment.Entries {
 				isKnownNew := strings.HasSuffix(entry.Key, "large")
 				require.Equal(t, entry.GetNeedMask() != 0 && !isKnownNew, entry.MayReplace(), entry.Key)
 				if entry.Role == manifest.RoleCompletion {
-					parts, err := writer.ListParts(f.ctx, store.Upload{Source: entry.Object, PartSize: 64 * units.KiB})
+					parts, err := writer.ListParts(f.Ctx, store.Upload{Source: entry.Object, PartSize: 64 * units.KiB})
 					require.NoError(t, err)
 					partCounts[entry.Key] = len(parts)
 				}
@@ -137,7 +138,7 @@ func TestReleasedIntentCoversAReplacedObjectWithoutAReceipt(t *testing.T) {
 			"*"+readReleasedOutput[harness.Job](f, "status").ID+".1"))
 		require.NoError(t, err)
 		require.NoError(t, os.RemoveAll(runs[0]))
-		require.Empty(t, fetchDocument[verification](f.fixture, 1, "verify", f.destinations[0]).Problems)
+		require.Empty(t, harness.RequireDocument[verification](f, 1, "verify", f.destinations[0]).Problems)
 
 		require.NoError(t, os.RemoveAll(filepath.Join(metadataDirectory, "unconfirmed")))
 		expected := []objectStatus{{Key: "m-failed", Status: "altered"}, {Key: "n-replaced", Status: "altered"}}
@@ -145,12 +146,12 @@ func TestReleasedIntentCoversAReplacedObjectWithoutAReceipt(t *testing.T) {
 		case "c4617ce": // It had not replaced m-failed yet.
 			expected = expected[1:]
 		case "b480bf6a": // The files' extended attribute also names their content.
-			require.Empty(t, fetchDocument[verification](f.fixture, 1, "verify", f.destinations[0]).Problems)
+			require.Empty(t, harness.RequireDocument[verification](f, 1, "verify", f.destinations[0]).Problems)
 			for _, problem := range expected {
 				require.NoError(t, unix.Removexattr(filepath.Join(f.destinations[0], problem.Key), "user.hopcopy"))
 			}
 		}
-		require.Equal(t, expected, fetchDocument[verification](f.fixture, 1, "verify", f.destinations[0]).Problems)
+		require.Equal(t, expected, harness.RequireDocument[verification](f, 1, "verify", f.destinations[0]).Problems)
 	})
 }
 
@@ -208,8 +209,8 @@ func (f releasedFixture) startObservedBucketServer(objectPath string) (requireNo
 		}
 	})
 	return func() {
-		require.Positive(f.t, completionCount.Load())
-		require.Zero(f.t, partCount.Load())
+		require.Positive(f.T, completionCount.Load())
+		require.Zero(f.T, partCount.Load())
 	}
 }
 
@@ -222,7 +223,7 @@ func (f releasedFixture) requireStagedBytesKept(paused harness.Job, destinationD
 			Src, Dst     string
 			PayloadBytes int64 `json:"payload_bytes"`
 		}
-		report := fetchDocument[struct{ Bill struct{ Links []link } }](f.fixture, 0,
+		report := harness.RequireDocument[struct{ Bill struct{ Links []link } }](f, 0,
 			"job", "report", paused.ID, "--format", "bill")
 		for _, link := range report.Bill.Links {
 			if link.Src == sourceRegion && link.Dst != "control" {
@@ -232,18 +233,18 @@ func (f releasedFixture) requireStagedBytesKept(paused harness.Job, destinationD
 		return total
 	}
 	previousBytes := sumSentBytes()
-	f.requireWithinCap(fetchDocument[harness.Job](f.fixture, 0, "job", "resume", paused.ID))
+	f.requireWithinCap(f.RunJobCommand(0, "job", "resume", paused.ID))
 	missingBytes := paused.BytesTotal - paused.Destinations[len(paused.Destinations)-1].BytesDelivered
-	require.InDelta(f.t, missingBytes, sumSentBytes()-previousBytes, maxFramingBytes)
+	require.InDelta(f.T, missingBytes, sumSentBytes()-previousBytes, maxFramingBytes)
 	for _, directory := range destinationDirectories {
 		f.requireOneVerifiedObject(directory)
 	}
 }
 
 func (f releasedFixture) requireOneVerifiedObject(directory string) {
-	location := filepath.Join(f.root, directory)
+	location := filepath.Join(f.archiveRoot, directory)
 	if bucketPath, isBucket := strings.CutPrefix(directory, "s3/"); isBucket {
 		location = "s3://" + bucketPath
 	}
-	require.EqualValues(f.t, 1, fetchDocument[verification](f.fixture, 0, "verify", location).ObjectsVerified)
+	require.EqualValues(f.T, 1, harness.RequireDocument[verification](f, 0, "verify", location).ObjectsVerified)
 }

@@ -45,19 +45,19 @@ func (r releasedReport) indexRows(t *testing.T) map[string]releasedRow {
 
 func TestReleasedJobsReportTheRowsOfTheirRelease(t *testing.T) {
 	runOnReleasedOutcomes(t, allReleases, func(t *testing.T, f releasedFixture) {
-		f.startCluster()
-		paths, err := filepath.Glob(filepath.Join(f.root, "expected/*-status.json"))
+		f.StartCluster()
+		paths, err := filepath.Glob(filepath.Join(f.archiveRoot, "expected/*-status.json"))
 		require.NoError(t, err)
 		require.NotEmpty(t, paths)
 		for _, path := range paths {
 			name := strings.TrimSuffix(filepath.Base(path), "-status.json")
 			released := readReleasedOutput[harness.Job](f, name+"-status")
-			job := fetchDocument[harness.Job](f.fixture, 0, "job", "status", released.ID)
+			job := f.GetJob(released.ID)
 			assert.Equal(t, released.State, job.State, name)
 			assert.Equal(t, released.Reason, job.Reason, name)
 			assert.Equal(t, released.SpentUSD, job.SpentUSD, name)
 			expectedRows := readReleasedOutput[releasedReport](f, name+"-report").indexRows(t)
-			rows := fetchDocument[releasedReport](f.fixture, 0, "job", "report", released.ID).indexRows(t)
+			rows := harness.RequireDocument[releasedReport](f, 0, "job", "report", released.ID).indexRows(t)
 			for rowName, expected := range expectedRows {
 				// That release printed the time of a later job's delivery for an unchanged key.
 				if row := rows[rowName]; f.commit == "36b45491" && expected.Status == "unchanged" && row.Time != "" {
@@ -73,7 +73,7 @@ func TestReleasedJobsReportTheRowsOfTheirRelease(t *testing.T) {
 func (f releasedFixture) statObjects(directories ...string) map[string]fs.FileInfo {
 	files := map[string]fs.FileInfo{}
 	for _, directory := range directories {
-		require.NoError(f.t, filepath.WalkDir(filepath.Join(f.root, directory),
+		require.NoError(f.T, filepath.WalkDir(filepath.Join(f.archiveRoot, directory),
 			func(path string, entry fs.DirEntry, err error) error {
 				switch {
 				case err != nil:
@@ -96,7 +96,7 @@ func TestReleasedPausedJobWithThreeDestinationsResumesWithoutRecopying(t *testin
 		require.Equal(t, "paused", paused.State)
 		f.writeSourceKeys("z-large") // The extraction has changed its version, so its staged parts are void anyway.
 
-		f.requireWithinCap(fetchDocument[harness.Job](f.fixture, 0, "job", "resume", paused.ID))
+		f.requireWithinCap(f.RunJobCommand(0, "job", "resume", paused.ID))
 		current := f.statObjects("west", "east", "s3/data/copy")
 		for path, file := range published {
 			// The root's sentinel is withdrawn for z-large.
@@ -106,28 +106,28 @@ func TestReleasedPausedJobWithThreeDestinationsResumesWithoutRecopying(t *testin
 			key := strings.TrimPrefix(path, f.source+"/")
 			for _, directory := range []string{"west", "east", "s3/data/copy"} {
 				if directory == "east" && strings.HasPrefix(key, "private/") && f.commit != "c4617ce" {
-					assert.NoFileExists(t, filepath.Join(f.root, directory, key))
+					assert.NoFileExists(t, filepath.Join(f.archiveRoot, directory, key))
 					continue
 				}
 				assert.True(t, f.readFile("source/"+key) == f.readFile(directory+"/"+key), "%s differs in %s", key, directory)
 			}
 		}
-		fetchDocument[verification](f.fixture, 0, "verify", f.destinations[1])
-		fetchDocument[verification](f.fixture, 0, "verify", "s3://data/copy")
+		harness.RequireDocument[verification](f, 0, "verify", f.destinations[1])
+		harness.RequireDocument[verification](f, 0, "verify", "s3://data/copy")
 	})
 }
 
 func (f releasedFixture) readFile(relativePath string) string {
-	content, err := os.ReadFile(filepath.Join(f.root, relativePath))
-	require.NoError(f.t, err)
+	content, err := os.ReadFile(filepath.Join(f.archiveRoot, relativePath))
+	require.NoError(f.T, err)
 	return string(content)
 }
 
 func TestReleasedConsumedObjectsAreNotSentAgain(t *testing.T) {
 	runOnReleasedOutcomes(t, allReleases[1:], func(t *testing.T, f releasedFixture) {
-		inbox := filepath.Join(f.root, "inbox")
-		fetchDocument[verification](f.fixture, 0, "verify", inbox)
-		fetchDocument[harness.Job](f.fixture, 0, "cp", "aws:source="+filepath.Join(f.root, "outbox"), "gcp:west="+inbox,
+		inbox := filepath.Join(f.archiveRoot, "inbox")
+		harness.RequireDocument[verification](f, 0, "verify", inbox)
+		f.RunJobCommand(0, "cp", "aws:source="+filepath.Join(f.archiveRoot, "outbox"), "gcp:west="+inbox,
 			"--deliver-once", "--max-cost", "1")
 		require.NoFileExists(t, filepath.Join(inbox, "consumed"))
 	})
@@ -139,18 +139,18 @@ type releasedStore struct{ url, directory string }
 var releasedStores = []releasedStore{{"/srv/outcomes/", ""}, {"s3://data/", "s3/data/"}}
 
 func (f releasedFixture) copyFromMirror(root releasedStore, destination string, flags ...string) harness.Result {
-	return f.cli.RunCommand(f.ctx, append([]string{
+	return f.RunCommand(append([]string{
 		"cp", "aws:source=" + root.url + "mirror", "aws:source=" + root.url + destination, "--max-cost", "1", "--json",
 	}, flags...)...)
 }
 
 // readNewestFlags returns the stored flags of the newest receipt of key.
 func (f releasedFixture) readNewestFlags(directory, key string) (flags receipt.Flags) {
-	paths, err := filepath.Glob(filepath.Join(f.root, directory, ".hopcopy/receipts/*/*"))
-	require.NoError(f.t, err)
+	paths, err := filepath.Glob(filepath.Join(f.archiveRoot, directory, ".hopcopy/receipts/*/*"))
+	require.NoError(f.T, err)
 	for _, path := range paths {
-		receipts, err := receipt.Decode([]byte(f.readFile(strings.TrimPrefix(path, f.root))))
-		require.NoError(f.t, err)
+		receipts, err := receipt.Decode([]byte(f.readFile(strings.TrimPrefix(path, f.archiveRoot))))
+		require.NoError(f.T, err)
 		for _, stored := range receipts {
 			if stored.Key == key {
 				flags = stored.Flags
@@ -166,8 +166,8 @@ func TestReleasedCopyBackReceiptsPermitNoDeletion(t *testing.T) {
 			if f.commit != "c4617ce" {
 				require.NotZero(t, f.readNewestFlags(root.directory+"origin", "restored")&8)
 			}
-			fetchDocument[verification](f.fixture, 0, "verify", root.url+"origin")
-			require.NoError(t, os.Remove(filepath.Join(f.root, root.directory, "mirror/restored")))
+			harness.RequireDocument[verification](f, 0, "verify", root.url+"origin")
+			require.NoError(t, os.Remove(filepath.Join(f.archiveRoot, root.directory, "mirror/restored")))
 			result := f.copyFromMirror(root, "origin", "--delete", "--existing", "replace")
 			require.Zero(t, result.ExitCode, result.Stderr)
 			require.Equal(t, "first restored\n", f.readFile(root.directory+"origin/restored"))
@@ -179,12 +179,12 @@ func TestReleasedChainReceiptsPermitAReplacementButNoDeletion(t *testing.T) {
 	runOnReleasedOutcomes(t, []string{"b480bf6a"}, func(t *testing.T, f releasedFixture) {
 		for _, root := range releasedStores {
 			require.NotZero(t, f.readNewestFlags(root.directory+"chain", "restored")&64)
-			fetchDocument[verification](f.fixture, 0, "verify", root.url+"chain")
-			f.source = filepath.Join(f.root, "origin-edits")
+			harness.RequireDocument[verification](f, 0, "verify", root.url+"chain")
+			f.source = filepath.Join(f.archiveRoot, "origin-edits")
 			f.writeSourceFile("edited", []byte("third edited\n"))
-			fetchDocument[harness.Job](f.fixture, 0, "cp", "aws:source="+f.source, "aws:source="+root.url+"mirror",
+			f.RunJobCommand(0, "cp", "aws:source="+f.source, "aws:source="+root.url+"mirror",
 				"--existing", "replace", "--max-cost", "1")
-			require.NoError(t, os.Remove(filepath.Join(f.root, root.directory, "mirror/restored")))
+			require.NoError(t, os.Remove(filepath.Join(f.archiveRoot, root.directory, "mirror/restored")))
 
 			result := f.copyFromMirror(root, "chain")
 			require.Zero(t, result.ExitCode, result.Stderr)

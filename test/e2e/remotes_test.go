@@ -20,34 +20,35 @@ import (
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/backend"
 	"github.com/hopcopy/hopcopy/test/bucketserver"
+	"github.com/hopcopy/hopcopy/test/harness"
 )
 
 // writeRemotes replaces the configuration file, which only the commands know, not the cluster.
 func (f *fixture) writeRemotes(sections ...string) {
-	path := filepath.Join(filepath.Dir(f.cli.StateDirectory), "hopcopy.conf")
-	require.NoError(f.t, renameio.WriteFile(path, []byte(strings.Join(sections, "\n")), 0o600))
-	f.cli.Flags = []string{"--profile", "testdata/buckets", "--config", path}
+	path := filepath.Join(filepath.Dir(f.CLI.StateDirectory), "hopcopy.conf")
+	require.NoError(f.T, renameio.WriteFile(path, []byte(strings.Join(sections, "\n")), 0o600))
+	f.CLI.Flags = []string{"--profile", "testdata/buckets", "--config", path}
 }
 
 func (f *fixture) startBucketServer(scheme, region string) (*bucketserver.Server, proxiedBucket) {
-	server := bucketserver.StartForTest(f.t, scheme, region)
-	require.NoError(f.t, server.CreateBucket(f.ctx, "data"))
-	direct, err := server.OpenBucket(f.ctx, "data")
-	require.NoError(f.t, err)
-	return server, proxiedBucket{Proxy: server.StartProxy(f.t), f: f, direct: direct}
+	server := bucketserver.StartForTest(f.T, scheme, region)
+	require.NoError(f.T, server.CreateBucket(f.Ctx, "data"))
+	direct, err := server.OpenBucket(f.Ctx, "data")
+	require.NoError(f.T, err)
+	return server, proxiedBucket{Proxy: server.StartProxy(f.T), f: f, direct: direct}
 }
 
 func (f *fixture) formatRestrictedRemote(server *bucketserver.Server, name, policy string) (section, secret string) {
-	keys := server.IssueKeys(f.t, policy)
+	keys := server.IssueKeys(f.T, policy)
 	return server.FormatRemoteSection(name, "access_key_id = "+*keys.AccessKeyId,
 		"secret_access_key = "+*keys.SecretAccessKey, "session_token = "+*keys.SessionToken), *keys.SecretAccessKey
 }
 
 func (f *fixture) requireCopyError(expected string, arguments ...string) {
-	f.t.Helper()
-	result := f.cli.RunCommand(f.ctx, append([]string{"cp", "--max-cost", "1"}, arguments...)...)
-	require.Equal(f.t, 2, result.ExitCode, result.Stderr)
-	require.Contains(f.t, result.Stderr, expected)
+	f.T.Helper()
+	result := f.RunCommand(append([]string{"cp", "--max-cost", "1"}, arguments...)...)
+	require.Equal(f.T, 2, result.ExitCode, result.Stderr)
+	require.Contains(f.T, result.Stderr, expected)
 }
 
 func TestOneJobWritesToTwoS3AccountsAndAContainerSAS(t *testing.T) {
@@ -65,21 +66,21 @@ func TestOneJobWritesToTwoS3AccountsAndAContainerSAS(t *testing.T) {
 	f.writeRemotes(strings.Replace(restricted, "region = west", "region = gcp:west", 1),
 		second.FormatRemoteSection("second", "role_arn = arn:aws:iam::000000000000:role/partner"),
 		"[third]\nregion = east\nsas_url = "+sasURL)
-	f.startCluster()
+	f.StartCluster()
 
 	job := f.copyLocations(0, sourceRegion+"="+f.source,
 		"first:data/inbox/run", "second:data/inbox/run", "az://data@testaccount/inbox/run")
 	for _, bucket := range []proxiedBucket{firstBucket, secondBucket, thirdBucket} {
 		bucket.requireObjects("inbox/run", objects)
 	}
-	report := f.cli.RunCommand(f.ctx, "job", "report", job.ID, "--format", "jsonl")
+	report := f.RunCommand("job", "report", job.ID, "--format", "jsonl")
 	require.Equal(t, 3*len(objects), strings.Count(report.Stdout, `"copied"`), report.Stderr)
-	fetchDocument[map[string]any](f, 0, "verify", "--json", "first:data/inbox/run")
+	harness.RequireDocument[map[string]any](f, 0, "verify", "--json", "first:data/inbox/run")
 
 	_, signature, _ := strings.Cut(sasURL, "sig=")
 	signature, _, _ = strings.Cut(signature, "&")
-	contents := map[string]string{"the report": f.cli.RunCommand(f.ctx, "job", "report", job.ID, "--json").Stdout}
-	require.NoError(t, filepath.WalkDir(f.cli.StateDirectory, func(path string, entry fs.DirEntry, _ error) error {
+	contents := map[string]string{"the report": f.RunCommand("job", "report", job.ID, "--json").Stdout}
+	require.NoError(t, filepath.WalkDir(f.CLI.StateDirectory, func(path string, entry fs.DirEntry, _ error) error {
 		if entry.Type().IsRegular() {
 			content, _ := os.ReadFile(path)
 			contents[path] = string(content)
@@ -121,7 +122,7 @@ func TestInsufficientGrantIsRefusedWithTheMissingPermission(t *testing.T) {
 	f.requireCopyError("may not delete objects", source, "partner:data/copy", "--publish-last", "key")
 	withholdPermission("s3:GetObject", "s3://data/run", false)
 	f.requireCopyError("needs s3:GetObject", "partner:data/run", "gcp:west="+f.destinations[0])
-	versions, err := bucket.direct.ListVersions(f.ctx)
+	versions, err := bucket.direct.ListVersions(f.Ctx)
 	require.NoError(t, err)
 	require.Len(t, versions, 1)
 
@@ -139,7 +140,7 @@ func TestQuoteNamesABucketWhoseRegionIsUnconfirmed(t *testing.T) {
 	f.startProxiedBucket("s3").putObjects(map[string][]byte{"key": []byte("content")})
 	container, _ := f.startBucketServer("az", "east")
 	f.writeRemotes("[partner]\nregion = east\nsas_url = " + container.IssueSASURL(t, "data", "rwdl"))
-	result := f.cli.RunCommand(f.ctx, "cp", "s3://data/run", "partner:data/run", "--max-cost", "1", "--dry-run")
+	result := f.RunCommand("cp", "s3://data/run", "partner:data/run", "--max-cost", "1", "--dry-run")
 	require.Zero(t, result.ExitCode, result.Stderr)
 	require.Regexp(t, `assume that az://\S+ is in azure:east, which its credentials cannot confirm`, result.Stderr)
 	require.NotContains(t, result.Stderr, "assume that s3://")
@@ -161,7 +162,7 @@ func TestJobContinuesWithRenewedCredentials(t *testing.T) {
 	objects := generateObjects()
 	b.putObjects(objects)
 	sharedPath := filepath.Join(t.TempDir(), "credentials")
-	f.cli.Environment = append(f.cli.Environment,
+	f.CLI.Environment = append(f.CLI.Environment,
 		"AWS_ACCESS_KEY_ID=", "AWS_SECRET_ACCESS_KEY=", "AWS_SHARED_CREDENTIALS_FILE="+sharedPath)
 	writeKeys := func(keyID string) {
 		content := "[default]\naws_secret_access_key = secret\naws_access_key_id = " + keyID
@@ -181,11 +182,11 @@ func TestJobContinuesWithRenewedCredentials(t *testing.T) {
 		}
 	})
 	writeKeys("old")
-	f.startCluster("--work-store", "s3://data/work")
-	process := f.cli.StartCommand(f.ctx, "cp", "--json", "--max-cost", "1", "s3://data/run", "partner:data/copy")
-	f.waitUntil("the credentials expire", hasExpired.Load)
+	f.StartCluster("--work-store", "s3://data/work")
+	process := f.StartCommand("cp", "--json", "--max-cost", "1", "s3://data/run", "partner:data/copy")
+	f.WaitUntil("the credentials expire", hasExpired.Load)
 	writeKeys("new")
-	f.waitForJob(process, 0)
+	f.WaitForJob(process, 0)
 	b.requireObjects("copy", objects)
 }
 
@@ -206,7 +207,7 @@ func TestPublicAndRequesterPaysSourcesNameTheirOption(t *testing.T) {
 		f.requireCopyError(test.flag, locations...)
 		f.copyLocations(0, append(locations, test.flag)...)
 		require.FileExists(t, filepath.Join(f.destinations[index], "key"))
-		f.cli.Environment = append(f.cli.Environment, "AWS_ACCESS_KEY_ID=", "AWS_SECRET_ACCESS_KEY=")
+		f.CLI.Environment = append(f.CLI.Environment, "AWS_ACCESS_KEY_ID=", "AWS_SECRET_ACCESS_KEY=")
 	}
 }
 
@@ -259,7 +260,7 @@ func TestFeesOfABucketsDefaultKeyAreQuotedAndSpent(t *testing.T) {
 			CostUSD float64 `json:"cost_usd"`
 		} `json:"admitted_plan"`
 	}
-	plain := fetchDocument[costs](f, 0, "cp", "--json", "--max-cost", "1", "s3://data/run", "s3://data/plain")
+	plain := harness.RequireDocument[costs](f, 0, "cp", "--json", "--max-cost", "1", "s3://data/run", "s3://data/plain")
 	var useCount atomic.Int64
 	b.SetHandler(func(e *bucketserver.Exchange) {
 		e.ForwardRequest()
@@ -268,7 +269,8 @@ func TestFeesOfABucketsDefaultKeyAreQuotedAndSpent(t *testing.T) {
 			useCount.Add(1)
 		}
 	})
-	encrypted := fetchDocument[costs](f, 0, "cp", "--json", "--max-cost", "1", "s3://data/run", "s3://data/encrypted")
+	encrypted := harness.RequireDocument[costs](f, 0, "cp", "--json", "--max-cost", "1", "s3://data/run",
+		"s3://data/encrypted")
 	require.InEpsilon(t, 2*objectCount*keyFeeUSD, encrypted.AdmittedPlan.CostUSD-plain.AdmittedPlan.CostUSD, 0.25)
 	require.InEpsilon(t, float64(useCount.Load())*keyFeeUSD, encrypted.SpentUSD-plain.SpentUSD, 0.25)
 }
@@ -281,7 +283,7 @@ func TestOneBucketNameOnTwoEndpointsOfARegion(t *testing.T) {
 	f.writeRemotes(first.FormatRemoteSection("first"), second.FormatRemoteSection("second"),
 		firstBucket.FormatRemoteSection("alias"))
 	f.writeSourceFile("key", objects["key"])
-	f.startCluster()
+	f.StartCluster()
 
 	f.copyLocations(0, sourceRegion+"="+f.source, "first:data/run", "second:data/run")
 	firstBucket.requireObjects("run", objects)

@@ -16,7 +16,6 @@ import (
 	"github.com/hopcopy/hopcopy/internal/store/local"
 	"github.com/hopcopy/hopcopy/internal/store/retry"
 	"github.com/hopcopy/hopcopy/internal/store/storetest"
-	"github.com/hopcopy/hopcopy/test/harness"
 )
 
 // removableMount is a bind mount of backing at point.
@@ -27,9 +26,9 @@ type removableMount struct {
 
 // moveBehindMount replaces the directory at point, which is created if needed, with a mount of it.
 func (f *fixture) moveBehindMount(point string) removableMount {
-	m := removableMount{f.t, filepath.Join(f.t.TempDir(), "backing"), point}
-	require.NoError(f.t, os.MkdirAll(point, 0o755))
-	require.NoError(f.t, os.Rename(point, m.backing))
+	m := removableMount{f.T, filepath.Join(f.T.TempDir(), "backing"), point}
+	require.NoError(f.T, os.MkdirAll(point, 0o755))
+	require.NoError(f.T, os.Rename(point, m.backing))
 	f.bindDirectory(m.backing, point)
 	return m
 }
@@ -54,9 +53,9 @@ func (f *fixture) openLinkedStore(root string) *local.Store { return f.openStore
 
 func (f *fixture) openStore(root string, followsLinks bool) *local.Store {
 	mount, err := local.FindMount(root)
-	require.NoError(f.t, err)
+	require.NoError(f.T, err)
 	opened, err := local.Open(root, local.SyncFiles)
-	require.NoError(f.t, err)
+	require.NoError(f.T, err)
 	opened.FollowsLinks = followsLinks
 	opened.PinMount(mount)
 	return opened
@@ -64,7 +63,7 @@ func (f *fixture) openStore(root string, followsLinks bool) *local.Store {
 
 // countListedKeys calls afterFirstKey, if it is not nil, during the listing.
 func (f *fixture) countListedKeys(source store.Store, afterFirstKey func()) (keyCount int, _ error) {
-	for _, err := range source.List(f.ctx, store.KeyRange{}) {
+	for _, err := range source.List(f.Ctx, store.KeyRange{}) {
 		if err != nil {
 			return keyCount, err
 		}
@@ -76,9 +75,9 @@ func (f *fixture) countListedKeys(source store.Store, afterFirstKey func()) (key
 }
 
 func (f *fixture) requireUnmountError(err error) {
-	f.t.Helper()
-	require.ErrorContains(f.t, err, "was unmounted")
-	require.True(f.t, retry.IsTransient(err), err)
+	f.T.Helper()
+	require.ErrorContains(f.T, err, "was unmounted")
+	require.True(f.T, retry.IsTransient(err), err)
 }
 
 func TestListingFailsWhileItsFileSystemIsUnmounted(t *testing.T) {
@@ -95,13 +94,13 @@ func TestListingFailsWhileItsFileSystemIsUnmounted(t *testing.T) {
 			f.requireUnmountError(err)
 			_, err = f.countListedKeys(unusedSource, nil)
 			f.requireUnmountError(err)
-			_, err = source.Stat(f.ctx, key)
+			_, err = source.Stat(f.Ctx, key)
 			f.requireUnmountError(err)
 
 			mount.attach()
 			listedCount, err := f.countListedKeys(source, nil)
-			require.NoError(f.t, err)
-			require.Equal(f.t, keyCount, listedCount, root)
+			require.NoError(f.T, err)
+			require.Equal(f.T, keyCount, listedCount, root)
 		}
 	})
 }
@@ -113,15 +112,15 @@ func TestListingFailsWhileAMountPointIsRemoved(t *testing.T) {
 			mount := f.moveBehindMount(filepath.Join(f.source, relativePath))
 			source := f.openPinnedStore(f.source)
 			mount.detach()
-			require.NoError(f.t, os.Remove(mount.point))
+			require.NoError(f.T, os.Remove(mount.point))
 			_, err := f.countListedKeys(source, nil)
-			require.NoError(f.t, os.Mkdir(mount.point, 0o755))
+			require.NoError(f.T, os.Mkdir(mount.point, 0o755))
 			mount.attach()
 			f.requireUnmountError(err)
 
 			keyCount, err := f.countListedKeys(source, nil)
-			require.NoError(f.t, err)
-			require.Equal(f.t, 3, keyCount, relativePath)
+			require.NoError(f.T, err)
+			require.Equal(f.T, 3, keyCount, relativePath)
 		}
 	})
 }
@@ -134,40 +133,40 @@ func TestListingContinuesWithoutAMountThatIsExcludedOrBelowADestination(t *testi
 		source.IsExcluded = func(prefix string) bool { return prefix == "usb/" }
 		destination.IsDestination = true
 		listKeys := func(listed store.Store, startAfter string) (keys []string) {
-			for object, err := range listed.List(f.ctx, store.KeyRange{StartAfter: startAfter}) {
-				require.Equal(f.t, object.Key == "usb/", store.IsObjectError(err), err)
+			for object, err := range listed.List(f.Ctx, store.KeyRange{StartAfter: startAfter}) {
+				require.Equal(f.T, object.Key == "usb/", store.IsObjectError(err), err)
 				keys = append(keys, object.Key)
 			}
 			return keys
 		}
 		mount.detach()
 		for _, listed := range []store.Store{source, destination} {
-			require.Equal(f.t, []string{"first", "usb/", "z"}, listKeys(listed, ""))
-			require.Equal(f.t, []string{"z"}, listKeys(listed, "usb/a"))
+			require.Equal(f.T, []string{"first", "usb/", "z"}, listKeys(listed, ""))
+			require.Equal(f.T, []string{"z"}, listKeys(listed, "usb/a"))
 		}
-		require.NoError(f.t, os.Remove(mount.point))
+		require.NoError(f.T, os.Remove(mount.point))
 		for _, listed := range []store.Store{source, destination} {
-			require.Equal(f.t, []string{"first", "z"}, listKeys(listed, ""))
+			require.Equal(f.T, []string{"first", "z"}, listKeys(listed, ""))
 		}
-		_, err := destination.Stat(f.ctx, "usb/key")
+		_, err := destination.Stat(f.Ctx, "usb/key")
 		f.requireUnmountError(err)
-		require.NoError(f.t, os.Mkdir(mount.point, 0o755))
+		require.NoError(f.T, os.Mkdir(mount.point, 0o755))
 		mount.attach()
 	})
 }
 
 // mountDeadShare mounts a FUSE file system without a server, so each access below point fails with ENOTCONN.
 func (f *fixture) mountDeadShare(point string) {
-	require.NoError(f.t, os.MkdirAll(point, 0o755))
+	require.NoError(f.T, os.MkdirAll(point, 0o755))
 	device, err := syscall.Open("/dev/fuse", syscall.O_RDWR|syscall.O_CLOEXEC, 0)
 	if err == nil {
 		defer syscall.Close(device)
 		err = syscall.Mount("dead", point, "fuse", 0, fmt.Sprintf("fd=%d,rootmode=40000,user_id=0,group_id=0", device))
 	}
 	if err != nil {
-		f.t.Skip("cannot mount a FUSE file system:", err)
+		f.T.Skip("cannot mount a FUSE file system:", err)
 	}
-	f.t.Cleanup(func() { require.NoError(f.t, syscall.Unmount(point, syscall.MNT_DETACH)) })
+	f.T.Cleanup(func() { require.NoError(f.T, syscall.Unmount(point, syscall.MNT_DETACH)) })
 }
 
 func TestJobIgnoresADeadMountThatItExcludes(t *testing.T) {
@@ -184,21 +183,21 @@ func TestJobIgnoresADeadMountThatItExcludes(t *testing.T) {
 
 func TestListingFailsWhileALinkedMountPointOrItsParentIsRemoved(t *testing.T) {
 	runInUserNamespace(t, 0, func(f *fixture) {
-		media := f.t.TempDir()
+		media := f.T.TempDir()
 		mount := f.moveBehindMount(filepath.Join(media, "user/disk"))
-		require.NoError(f.t, os.WriteFile(filepath.Join(mount.point, "first"), nil, 0o644))
-		require.NoError(f.t, os.Symlink(media, filepath.Join(f.source, "link")))
+		require.NoError(f.T, os.WriteFile(filepath.Join(mount.point, "first"), nil, 0o644))
+		require.NoError(f.T, os.Symlink(media, filepath.Join(f.source, "link")))
 		for _, removedPath := range []string{mount.point, filepath.Dir(mount.point)} {
 			for _, source := range []*local.Store{f.openLinkedStore(f.source), f.openPinnedStore(media)} {
 				mount.detach()
-				require.NoError(f.t, os.RemoveAll(removedPath))
+				require.NoError(f.T, os.RemoveAll(removedPath))
 				_, err := f.countListedKeys(source, nil)
-				require.NoError(f.t, os.MkdirAll(mount.point, 0o755))
+				require.NoError(f.T, os.MkdirAll(mount.point, 0o755))
 				mount.attach()
 				f.requireUnmountError(err)
 				keyCount, err := f.countListedKeys(source, nil)
-				require.NoError(f.t, err)
-				require.Equal(f.t, 1, keyCount)
+				require.NoError(f.T, err)
+				require.Equal(f.T, 1, keyCount)
 			}
 		}
 	})
@@ -206,30 +205,30 @@ func TestListingFailsWhileALinkedMountPointOrItsParentIsRemoved(t *testing.T) {
 
 func TestListingFailsWhileALinkLeadsToADirectoryThatAMissingMountHides(t *testing.T) {
 	runInUserNamespace(t, 0, func(f *fixture) {
-		mount := f.moveBehindMount(filepath.Join(f.t.TempDir(), "share"))
+		mount := f.moveBehindMount(filepath.Join(f.T.TempDir(), "share"))
 		target := filepath.Join(mount.point, "runs")
-		require.NoError(f.t, os.MkdirAll(filepath.Join(target, "first"), 0o755))
-		require.NoError(f.t, os.Symlink(target, filepath.Join(f.source, "link")))
+		require.NoError(f.T, os.MkdirAll(filepath.Join(target, "first"), 0o755))
+		require.NoError(f.T, os.Symlink(target, filepath.Join(f.source, "link")))
 		source := f.openLinkedStore(f.source)
 		mount.detach()
-		require.NoError(f.t, os.Mkdir(target, 0o755))
+		require.NoError(f.T, os.Mkdir(target, 0o755))
 		_, err := f.countListedKeys(source, nil)
 		mount.attach()
 		f.requireUnmountError(err)
 		_, err = f.countListedKeys(source, nil)
-		require.NoError(f.t, err)
+		require.NoError(f.T, err)
 	})
 }
 
 func TestListingFailsWhileALinkedMountIsMissing(t *testing.T) {
 	runInUserNamespace(t, 0, func(f *fixture) {
-		mount := f.moveBehindMount(filepath.Join(f.t.TempDir(), "share"))
+		mount := f.moveBehindMount(filepath.Join(f.T.TempDir(), "share"))
 		for _, name := range []string{"first", "second"} {
-			require.NoError(f.t, os.WriteFile(filepath.Join(mount.point, name), nil, 0o644))
+			require.NoError(f.T, os.WriteFile(filepath.Join(mount.point, name), nil, 0o644))
 		}
 		for _, target := range []string{mount.point, filepath.Dir(mount.point)} {
-			root := f.t.TempDir()
-			require.NoError(f.t, os.Symlink(target, filepath.Join(root, "link")))
+			root := f.T.TempDir()
+			require.NoError(f.T, os.Symlink(target, filepath.Join(root, "link")))
 			source := f.openLinkedStore(root)
 
 			mount.detach()
@@ -237,8 +236,8 @@ func TestListingFailsWhileALinkedMountIsMissing(t *testing.T) {
 			mount.attach()
 			f.requireUnmountError(err)
 			keyCount, err := f.countListedKeys(source, nil)
-			require.NoError(f.t, err)
-			require.Equal(f.t, 2, keyCount, target)
+			require.NoError(f.T, err)
+			require.Equal(f.T, 2, keyCount, target)
 		}
 	})
 }
@@ -249,24 +248,24 @@ func TestDeletionKeepsTheCopiesOfAMissingMount(t *testing.T) {
 		mount := f.moveBehindMount(filepath.Join(f.source, "share"))
 		emptyMount := f.moveBehindMount(filepath.Join(f.source, "empty"))
 		f.requireDone(f.runCopy(0, "--max-cost", "1", "--delete"))
-		require.DirExists(f.t, filepath.Join(f.destinations[0], filepath.Base(emptyMount.point)))
+		require.DirExists(f.T, filepath.Join(f.destinations[0], filepath.Base(emptyMount.point)))
 
 		mount.detach()
-		require.NoError(f.t, os.Remove(filepath.Join(f.source, "removed")))
+		require.NoError(f.T, os.Remove(filepath.Join(f.source, "removed")))
 		for _, flags := range [][]string{{"--delete"}, {"--delete", "--include", "kept", "--include", "first"}, nil} {
 			job := f.runCopy(1, append(flags, "--max-cost", "1")...)
-			require.Contains(f.t, job.Reason, "was a mount point", flags)
-			require.FileExists(f.t, filepath.Join(f.destinations[0], "share/first"))
-			require.FileExists(f.t, filepath.Join(f.destinations[0], "share/run/second"))
+			require.Contains(f.T, job.Reason, "was a mount point", flags)
+			require.FileExists(f.T, filepath.Join(f.destinations[0], "share/first"))
+			require.FileExists(f.T, filepath.Join(f.destinations[0], "share/run/second"))
 		}
-		require.NoFileExists(f.t, filepath.Join(f.destinations[0], "removed"))
+		require.NoFileExists(f.T, filepath.Join(f.destinations[0], "removed"))
 		f.runCopy(0, "--max-cost", "1", "--delete", "--exclude", "/share/")
-		require.FileExists(f.t, filepath.Join(f.destinations[0], "share/first"))
+		require.FileExists(f.T, filepath.Join(f.destinations[0], "share/first"))
 
 		mount.attach()
-		require.NoError(f.t, os.Remove(filepath.Join(mount.point, "first")))
+		require.NoError(f.T, os.Remove(filepath.Join(mount.point, "first")))
 		f.requireDone(f.runCopy(0, "--max-cost", "1", "--delete"))
-		require.NoFileExists(f.t, filepath.Join(f.destinations[0], "share/first"))
+		require.NoFileExists(f.T, filepath.Join(f.destinations[0], "share/first"))
 	})
 }
 
@@ -276,24 +275,24 @@ func TestNothingIsWrittenToABareMountPoint(t *testing.T) {
 		objects := []store.WholeObject{storetest.NewObject("run/object", []byte("content"))}
 		for _, root := range []string{mount.point, mount.point + "/missing/inbox"} {
 			target := f.openPinnedStore(root)
-			writer, err := target.OpenWriter(f.ctx, "job", "gateway")
-			require.NoError(f.t, err)
+			writer, err := target.OpenWriter(f.Ctx, "job", "gateway")
+			require.NoError(f.T, err)
 			mount.detach()
-			_, err = writer.PutObjects(f.ctx, objects)
+			_, err = writer.PutObjects(f.Ctx, objects)
 			f.requireUnmountError(err)
-			_, err = target.ReadMetadata(f.ctx, "owner.json")
+			_, err = target.ReadMetadata(f.Ctx, "owner.json")
 			f.requireUnmountError(err)
-			_, err = target.OpenWriter(f.ctx, "job", "gateway")
+			_, err = target.OpenWriter(f.Ctx, "job", "gateway")
 			f.requireUnmountError(err)
-			f.requireUnmountError(writer.WriteMetadata(f.ctx, "name", nil))
-			f.requireUnmountError(target.FinishJob(f.ctx, "job"))
+			f.requireUnmountError(writer.WriteMetadata(f.Ctx, "name", nil))
+			f.requireUnmountError(target.FinishJob(f.Ctx, "job"))
 			mount.requireEmptyPoint()
 
 			mount.attach()
-			_, err = writer.PutObjects(f.ctx, objects)
-			require.NoError(f.t, err)
-			require.FileExists(f.t, filepath.Join(root, "run/object"))
-			require.NoError(f.t, writer.Close())
+			_, err = writer.PutObjects(f.Ctx, objects)
+			require.NoError(f.T, err)
+			require.FileExists(f.T, filepath.Join(root, "run/object"))
+			require.NoError(f.T, writer.Close())
 		}
 	})
 }
@@ -304,8 +303,8 @@ func TestStoreThatWasOpenedOnABareMountPointRefusesTheMount(t *testing.T) {
 		mount.detach()
 		target := f.openPinnedStore(mount.point + "/inbox")
 		mount.attach()
-		_, err := target.OpenWriter(f.ctx, "job", "gateway")
-		require.ErrorIs(f.t, err, store.ErrUnavailable)
+		_, err := target.OpenWriter(f.Ctx, "job", "gateway")
+		require.ErrorIs(f.T, err, store.ErrUnavailable)
 		mount.requireEmptyPoint()
 	})
 }
@@ -317,16 +316,16 @@ func TestJobThatIsResumedWithoutItsMountPauses(t *testing.T) {
 		mount := removableMount{t, f.destinations[1], f.destinations[0]}
 		f.bindDirectory(mount.backing, mount.point)
 		f.destinations = f.destinations[:1]
-		f.startCluster()
+		f.StartCluster()
 		job := f.runCopy(4, "--max-cost", "1", "--retry-for", "1s")
 		resize(0, 100*units.MB)
 
 		mount.detach()
-		require.Contains(f.t, fetchDocument[harness.Job](f, 4, "job", "resume", job.ID).Reason, "finds another store")
+		require.Contains(f.T, f.RunJobCommand(4, "job", "resume", job.ID).Reason, "finds another store")
 		mount.requireEmptyPoint()
 
 		mount.attach()
-		f.requireDone(fetchDocument[harness.Job](f, 0, "job", "resume", job.ID))
+		f.requireDone(f.RunJobCommand(0, "job", "resume", job.ID))
 	})
 }
 
@@ -334,17 +333,17 @@ func TestJobPausesOnceMoreAfterItsFullDiskIsReplaced(t *testing.T) {
 	runInUserNamespace(t, 0, func(f *fixture) {
 		f.generateSource(4*units.MB, 20)
 		f.mountDestination(units.MB)
-		parent := f.t.TempDir()
+		parent := f.T.TempDir()
 		mount := removableMount{t, f.destinations[1], filepath.Join(parent, "disk")}
 		f.bindDirectory(mount.backing, mount.point)
 		f.destinations = []string{mount.point}
-		f.startCluster()
+		f.StartCluster()
 		job := f.runCopy(4, "--max-cost", "1", "--retry-for", "1s")
 
 		mount.detach()
 		defer mount.attach()
-		require.Contains(f.t, fetchDocument[harness.Job](f, 4, "job", "resume", job.ID).Reason, "replaced on purpose")
-		f.requireDone(fetchDocument[harness.Job](f, 0, "job", "resume", job.ID))
+		require.Contains(f.T, f.RunJobCommand(4, "job", "resume", job.ID).Reason, "replaced on purpose")
+		f.requireDone(f.RunJobCommand(0, "job", "resume", job.ID))
 	})
 }
 
@@ -354,15 +353,15 @@ func TestJobIgnoresADeadMountBelowItsDestination(t *testing.T) {
 		f.mountDeadShare(filepath.Join(f.destinations[0], "nas"))
 		destination := f.openPinnedStore(f.destinations[0])
 		_, err := f.countListedKeys(destination, nil)
-		require.True(f.t, retry.IsTransient(err), err)
+		require.True(f.T, retry.IsTransient(err), err)
 		destination.IsDestination = true
 		_, err = f.countListedKeys(destination, nil)
-		require.True(f.t, store.IsObjectError(err), err)
-		for object, err := range destination.List(f.ctx, store.KeyRange{StartAfter: "nas/"}) {
-			require.Fail(f.t, "the listing continues after the last key", "key %q, error %v", object.Key, err)
+		require.True(f.T, store.IsObjectError(err), err)
+		for object, err := range destination.List(f.Ctx, store.KeyRange{StartAfter: "nas/"}) {
+			require.Fail(f.T, "the listing continues after the last key", "key %q, error %v", object.Key, err)
 		}
-		_, err = destination.Stat(f.ctx, "nas/key")
-		require.True(f.t, retry.IsTransient(err), err)
+		_, err = destination.Stat(f.Ctx, "nas/key")
+		require.True(f.T, retry.IsTransient(err), err)
 
 		f.runCopy(0, "--max-cost", "1", "--delete")
 		f.requireCopiesExist("first", "second")
@@ -370,7 +369,7 @@ func TestJobIgnoresADeadMountBelowItsDestination(t *testing.T) {
 }
 
 func (f *fixture) countMountRecords() (recordCount int) {
-	require.NoError(f.t, filepath.WalkDir(f.cli.StateDirectory, func(path string, _ fs.DirEntry, _ error) error {
+	require.NoError(f.T, filepath.WalkDir(f.CLI.StateDirectory, func(path string, _ fs.DirEntry, _ error) error {
 		if filepath.Base(filepath.Dir(filepath.Dir(path))) == identity.MountDirectory {
 			recordCount++
 		}
@@ -391,24 +390,24 @@ func TestMountThatAppearsDuringTheListingMayBeEmpty(t *testing.T) {
 		f.mountDeadShare(deadPoint)
 
 		recordCount := f.countMountRecords()
-		process := f.cli.StartCommand(f.ctx, f.buildCopyArguments("--max-cost", "1", "--delete")...)
-		f.waitUntil("the listing has recorded the dead mount", func() bool { return f.countMountRecords() > recordCount })
+		process := f.StartCommand(f.buildCopyArguments("--max-cost", "1", "--delete")...)
+		f.WaitUntil("the listing has recorded the dead mount", func() bool { return f.countMountRecords() > recordCount })
 		mount.attach()
-		require.NoError(f.t, syscall.Mount(f.t.TempDir(), deadPoint, "", syscall.MS_BIND, ""))
+		require.NoError(f.T, syscall.Mount(f.T.TempDir(), deadPoint, "", syscall.MS_BIND, ""))
 		defer removableMount{t: t, point: deadPoint}.detach()
-		f.requireDone(f.waitForJob(process, 0))
-		require.NoFileExists(f.t, filepath.Join(f.destinations[0], "share/removed"))
+		f.requireDone(f.WaitForJob(process, 0))
+		require.NoFileExists(f.T, filepath.Join(f.destinations[0], "share/removed"))
 	})
 }
 
 func TestOnlyAMountWithoutEntriesIsAnEmptyMount(t *testing.T) {
 	runInUserNamespace(t, 0, func(f *fixture) {
 		mount := f.moveBehindMount(filepath.Join(f.source, "share"))
-		require.True(f.t, local.IsEmptyMount(mount.point))
+		require.True(f.T, local.IsEmptyMount(mount.point))
 		f.writeSourceKeys("share/key")
-		require.False(f.t, local.IsEmptyMount(mount.point))
+		require.False(f.T, local.IsEmptyMount(mount.point))
 		mount.detach()
 		defer mount.attach()
-		require.False(f.t, local.IsEmptyMount(mount.point))
+		require.False(f.T, local.IsEmptyMount(mount.point))
 	})
 }

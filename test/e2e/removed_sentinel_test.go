@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/test/harness"
 )
 
 func TestSentinelThatTheSourceNoLongerHasIsRemovedOnlyByDelete(t *testing.T) {
@@ -23,10 +25,10 @@ func TestSentinelThatTheSourceNoLongerHasIsRemovedOnlyByDelete(t *testing.T) {
 
 	job := f.runCopy(0, append(flags, "--delete")...)
 	f.requireDone(job)
-	report := fetchDocument[struct{ Objects []objectStatus }](f, 0, "job", "report", job.ID)
+	report := harness.RequireDocument[struct{ Objects []objectStatus }](f, 0, "job", "report", job.ID)
 	for _, key := range []string{"old/data", "old/Done", "open/Done"} {
 		require.Contains(t, report.Objects, objectStatus{Key: key, Status: "deleted"})
 		require.NoFileExists(t, filepath.Join(f.destinations[0], key))
 	}
-	fetchDocument[verification](f, 0, "verify", f.destinations[0])
+	harness.RequireDocument[verification](f, 0, "verify", f.destinations[0])
 }

@@ -27,10 +27,10 @@ func TestReportTellsApartTwoServersWithOneBucketName(t *testing.T) {
 		"--destination-filter", "2="+f.writeList("- private/\n"))
 
 	for selector, expectedCount := range map[string]int{"first:data/run": 2, "second:data/run": 1} {
-		report := fetchDocument[jobReport](f, 0, "job", "report", job.ID, "--destination", selector)
+		report := harness.RequireDocument[jobReport](f, 0, "job", "report", job.ID, "--destination", selector)
 		require.Len(t, report.Objects, expectedCount, selector)
 	}
-	ambiguous := f.cli.RunCommand(f.ctx, "job", "report", job.ID, "--destination", "s3://data/run")
+	ambiguous := f.RunCommand("job", "report", job.ID, "--destination", "s3://data/run")
 	require.Equal(t, 2, ambiguous.ExitCode)
 	require.Contains(t, ambiguous.Stderr, "matches 2 destinations")
 	require.Regexp(t, `gcp:west +2 .*\ngcp:west +1 `, f.readOutput(0, "job", "report", job.ID))
@@ -43,11 +43,11 @@ func (f *fixture) pauseOnceAndResume(
 	expectedExitCode int,
 	flags ...string,
 ) harness.Job {
-	f.startCluster()
+	f.StartCluster()
 	job := f.runCopy(0, append(flags, "--detach", "--strategy", "direct")...)
-	f.waitUntil("the job reaches the point of its pause", condition)
-	fetchDocument[harness.Job](f, 0, "job", "pause", job.ID)
-	fetchDocument[harness.Job](f, 4, "job", "wait", job.ID)
+	f.WaitUntil("the job reaches the point of its pause", condition)
+	f.RunJobCommand(0, "job", "pause", job.ID)
+	f.RunJobCommand(4, "job", "wait", job.ID)
 	edit()
 	return f.runCopy(expectedExitCode, flags...)
 }
@@ -68,7 +68,7 @@ func TestReportHasTheDeletionsOfEveryPass(t *testing.T) {
 	job := f.pauseOnceAndResume(func() bool { return !f.isPublished("early") },
 		func() { require.NoError(t, os.Remove(filepath.Join(f.source, "late"))) }, 0, "--max-cost", "1", "--delete")
 	var deletedKeys []string
-	for _, object := range fetchDocument[jobReport](f, 0, "job", "report", job.ID).Objects {
+	for _, object := range harness.RequireDocument[jobReport](f, 0, "job", "report", job.ID).Objects {
 		if object.Status == "deleted" {
 			deletedKeys = append(deletedKeys, object.Key)
 		}
@@ -114,16 +114,16 @@ func TestReportDoesNotProveACopyThatVerifyInvalidated(t *testing.T) {
 	job := f.runCopy(0, "--max-cost", "1")
 
 	// A test cannot corrupt a file without changing its version, so this writes what verify would.
-	destination, err := backend.Open(f.ctx, f.destinations[0], store.Options{})
+	destination, err := backend.Open(f.Ctx, f.destinations[0], store.Options{})
 	require.NoError(t, err)
 	defer destination.Close()
-	require.NoError(t, receipt.ListFiles(destination)(f.ctx, func(name string) error {
-		content, err := destination.ReadMetadata(f.ctx, name)
+	require.NoError(t, receipt.ListFiles(destination)(f.Ctx, func(name string) error {
+		content, err := destination.ReadMetadata(f.Ctx, name)
 		require.NoError(t, err)
 		receipts, err := receipt.Decode(content)
 		require.NoError(t, err)
 		receipts[0].DestinationVersion = ""
-		return destination.WriteMetadata(f.ctx, name, receipt.Encode(receipts))
+		return destination.WriteMetadata(f.Ctx, name, receipt.Encode(receipts))
 	}))
 	require.Equal(t, map[string]string{"altered": "unproven", "intact": "copied"}, f.getStatuses(job, 0))
 }
@@ -134,13 +134,13 @@ func TestReportOpensTheWorkStoreWithItsRemote(t *testing.T) {
 	f.writeSourceKeys("reads")
 	b := f.startProxiedBucket("s3")
 	f.writeRemotes(b.FormatRemoteSection("lab", "url = s3://data"))
-	f.startCluster("--work-store", "s3://data/work")
+	f.StartCluster("--work-store", "s3://data/work")
 	f.copyLocations(0, sourceRegion+"="+f.source, destinationRegions[0]+"="+f.destinations[0])
-	job := fetchDocument[harness.JobList](f, 0, "job", "list").Jobs[0]
+	job := f.ListJobs()[0]
 
 	client := *f
-	client.cli.Environment = append(
-		slices.Clone(f.cli.Environment),
+	client.CLI.Environment = append(
+		slices.Clone(f.CLI.Environment),
 		"AWS_ENDPOINT_URL=http://127.0.0.1:1",
 		"AWS_ENDPOINT_URL_S3=",
 	)

@@ -53,15 +53,15 @@ func selectAll[T any](T) bool { return true }
 
 // waitForRestoreWait returns once the only job waits for objectCount objects, and has no gateway.
 func (f *fixture) waitForRestoreWait(objectCount int64) (job archivedJob) {
-	f.t.Helper()
-	f.waitUntil("the job waits for restores without a gateway", func() bool {
-		nodes := f.listNodes()
+	f.T.Helper()
+	f.WaitUntil("the job waits for restores without a gateway", func() bool {
+		nodes := f.GetStatus().Nodes
 		if len(nodes) == 0 || slices.ContainsFunc(nodes, func(node harness.Node) bool { return node.Role == "gateway" }) {
 			return false
 		}
-		for _, listed := range fetchDocument[harness.JobList](f, 0, "job", "list").Jobs {
-			require.False(f.t, listed.HasStopped(), listed.Reason)
-			job = fetchDocument[archivedJob](f, 0, "job", "status", listed.ID)
+		for _, listed := range f.ListJobs() {
+			require.False(f.T, listed.HasStopped(), listed.Reason)
+			job = harness.RequireDocument[archivedJob](f, 0, "job", "status", listed.ID)
 		}
 		return job.Waiting.Cause == "restore" && job.Archives.Objects == objectCount
 	})
@@ -70,16 +70,16 @@ func (f *fixture) waitForRestoreWait(objectCount int64) (job archivedJob) {
 
 // requireFiles requires each destination directory to have exactly the objects, and a completion marker if isComplete.
 func (f *fixture) requireFiles(objects map[string][]byte, isComplete bool) {
-	f.t.Helper()
+	f.T.Helper()
 	f.requirePublishedFiles(slices.Sorted(maps.Keys(objects))...)
 	for _, destination := range f.destinations {
 		for key, expected := range objects {
 			actual, err := os.ReadFile(filepath.Join(destination, key))
-			require.NoError(f.t, err)
-			require.True(f.t, slices.Equal(expected, actual), key)
+			require.NoError(f.T, err)
+			require.True(f.T, slices.Equal(expected, actual), key)
 		}
 		_, err := os.Stat(filepath.Join(destination, ".hopcopy", "complete.json"))
-		require.Equal(f.t, isComplete, err == nil)
+		require.Equal(f.T, isComplete, err == nil)
 	}
 }
 
@@ -102,8 +102,9 @@ func TestQuoteStatesTheFeesAndTheWaitOfArchivedObjects(t *testing.T) {
 			require.Equal(t, expected[i], actual)
 		}
 	}
-	requireQuote(fetchDocument[archivedJob](f, 1, f.buildCopyArguments("--max-cost", "1", "--dry-run")...), expected...)
-	quoted := fetchDocument[archivedJob](f, 0,
+	requireQuote(harness.RequireDocument[archivedJob](f, 1, f.buildCopyArguments("--max-cost", "1", "--dry-run")...),
+		expected...)
+	quoted := harness.RequireDocument[archivedJob](f, 0,
 		f.buildCopyArguments("--max-cost", "1", "--dry-run", "--archived", "restore", "--restore-tier", "standard")...)
 	requireQuote(quoted, expected[1])
 	require.EqualValues(t, 3, quoted.Destinations[0].ObjectsNeeded)
@@ -119,11 +120,11 @@ func TestQuoteStatesTheFeesAndTheWaitOfArchivedObjects(t *testing.T) {
 	require.Empty(t, archive.ListRestores(), "no restore precedes an admission")
 
 	// The least cap suffices.
-	process := f.cli.StartCommand(f.ctx,
-		f.buildCopyArguments("--max-cost", fmt.Sprint(refused.RequiredCostUSD), "--archived", "restore")...)
-	f.waitUntil("both restores are requested", func() bool { return len(archive.ListRestores()) == 2 })
+	process := f.StartCommand(f.buildCopyArguments("--max-cost", fmt.Sprint(refused.RequiredCostUSD), "--archived",
+		"restore")...)
+	f.WaitUntil("both restores are requested", func() bool { return len(archive.ListRestores()) == 2 })
 	archive.CompleteRestores(selectAll)
-	f.requireWithinCap(f.waitForJob(process, 0))
+	f.requireWithinCap(f.WaitForJob(process, 0))
 	f.requireFiles(objects, true)
 }
 
@@ -155,7 +156,7 @@ func TestRestoreOfUnevenDataSurvivesKillsAndRepeatsNoRetrieval(t *testing.T) {
 		}
 	})
 	arguments := f.buildCopyArguments("--max-cost", "1", "--archived", "restore", "--publish-last", "done")
-	process := f.cli.StartCommand(f.ctx, arguments...)
+	process := f.StartCommand(arguments...)
 	omitKeys := func(keys ...string) map[string][]byte {
 		kept := maps.Clone(objects)
 		maps.DeleteFunc(kept, func(key string, _ []byte) bool { return slices.Contains(keys, key) })
@@ -171,12 +172,12 @@ func TestRestoreOfUnevenDataSurvivesKillsAndRepeatsNoRetrieval(t *testing.T) {
 
 	f.crashCluster(process)
 	archive.CompleteRestores(func(r bucketserver.Restore) bool { return !strings.HasPrefix(string(r.Tier), "DEEP") })
-	process = f.cli.StartCommand(f.ctx, arguments...)
+	process = f.StartCommand(arguments...)
 	require.Equal(t, waiting.ID, f.waitForRestoreWait(3).ID)
 	f.requireFiles(omitKeys(deepKeys...), false)
 
 	archive.CompleteRestores(selectAll)
-	job := f.waitForJob(process, 0)
+	job := f.WaitForJob(process, 0)
 	f.requireFiles(objects, true)
 	f.requireWithinCap(job)
 	require.True(t, wasReadKilled.Load())
@@ -228,10 +229,10 @@ func TestAzureRestoreKeepsEachTierAndDeletesItsCopies(t *testing.T) {
 	source.putObjects(objects)
 	archivedKeys := []string{"lane0/tile0", "lane1/tile4", "large"}
 	for _, key := range archivedKeys {
-		require.NoError(t, source.direct.(bucketserver.Archiver).ArchiveObject(f.ctx, "run/"+key))
+		require.NoError(t, source.direct.(bucketserver.Archiver).ArchiveObject(f.Ctx, "run/"+key))
 	}
 	listVersions := func() map[string]string {
-		versions, err := source.direct.ListVersions(f.ctx)
+		versions, err := source.direct.ListVersions(f.Ctx)
 		require.NoError(t, err)
 		return versions
 	}
@@ -255,28 +256,28 @@ func TestAzureRestoreKeepsEachTierAndDeletesItsCopies(t *testing.T) {
 		source.formatLocation("run"),
 		"gcp:west=" + f.destinations[0],
 	}
-	process := f.cli.StartCommand(f.ctx, arguments...)
+	process := f.StartCommand(arguments...)
 	f.waitForRestoreWait(3)
 	archive.CompleteRehydrations(func(path string) bool { return !strings.HasSuffix(path, "tile4") })
 	waiting := f.waitForRestoreWait(1)
 	require.Len(t, listVersions(), len(objects)+3)
 	require.Len(t, archive.ListRehydrations(), 3)
 	f.readOutput(0, "job", "cancel", waiting.ID)
-	require.Equal(t, "canceled", fetchDocument[harness.Job](f, 0, "job", "status", waiting.ID).State)
+	require.Equal(t, "canceled", f.GetJob(waiting.ID).State)
 	process.WaitForResult()
 	require.Equal(t, originalVersions, listVersions())
 	require.Zero(t, archive.CountPreviousVersions())
 
-	process = f.cli.StartCommand(f.ctx, arguments...)
-	f.waitUntil("the last blob is requested again", func() bool { return len(archive.ListRehydrations()) == 4 })
+	process = f.StartCommand(arguments...)
+	f.WaitUntil("the last blob is requested again", func() bool { return len(archive.ListRehydrations()) == 4 })
 	archive.CompleteRehydrations(selectAll)
-	f.requireWithinCap(f.waitForJob(process, 0))
+	f.requireWithinCap(f.WaitForJob(process, 0))
 	f.requireFiles(objects, true)
 	require.Equal(t, originalVersions, listVersions())
 	require.Zero(t, archive.CountPreviousVersions())
 	require.Len(t, archive.ListRehydrations(), 4)
 	for _, key := range archivedKeys {
-		_, _, err := source.direct.OpenObject(f.ctx, "run/"+key)
+		_, _, err := source.direct.OpenObject(f.Ctx, "run/"+key)
 		require.ErrorContains(t, err, "BlobArchived")
 	}
 }

@@ -12,7 +12,7 @@ import (
 func newSingleDestinationFixture(t *testing.T) *fixture {
 	f := newFixture(t)
 	f.destinations = f.destinations[:1]
-	f.startCluster()
+	f.StartCluster()
 	return f
 }
 

@@ -37,7 +37,7 @@ func TestFilesUnderFourKeysAreBilledOnce(t *testing.T) {
 	require.NoError(t, os.Chmod(filepath.Join(f.source, "c/1"), 0o600))
 	dryRun := f.runCopy(0, "--max-cost", "1", "--dry-run")
 	require.EqualValues(t, 3*reusedBytes, dryRun.Destinations[0].BytesReused)
-	require.Contains(t, f.cli.RunCommand(f.ctx, "job", "status", dryRun.ID).Stdout, "75.0% of what it lacked")
+	require.Contains(t, f.RunCommand("job", "status", dryRun.ID).Stdout, "75.0% of what it lacked")
 
 	job := f.runCopy(0, "--max-cost", harness.FormatNumber(1.5*single.SpentUSD))
 	f.requireDone(job)
@@ -51,7 +51,7 @@ func TestFilesUnderFourKeysAreBilledOnce(t *testing.T) {
 			require.EqualValues(t, 1, info.Sys().(*syscall.Stat_t).Nlink, key)
 		}
 		requireMode(t, 0o600, filepath.Join(destination, "c/1"))
-		fetchDocument[any](f, 0, "verify", destination)
+		f.RunJSONCommand(0, "verify", destination)
 	}
 	require.Zero(t, f.runCopy(0, "--max-cost", "1").Destinations[0].ObjectsNeeded)
 }
@@ -131,7 +131,7 @@ func TestBucketsReuseDuplicatesAndMovedKeysWithTheirOwnAttributes(t *testing.T) 
 			formatLocation := func(remote string) string { return regions[remote[:2]] + "=" + remote[:3] + "//" + remote[3:] }
 			copyTo := func(remote string, flags ...string) harness.Job {
 				arguments := []string{"cp", formatLocation(source), formatLocation(remote), "--max-cost", "1"}
-				job := fetchDocument[harness.Job](f, 0, append(arguments, flags...)...)
+				job := f.RunJobCommand(0, append(arguments, flags...)...)
 				f.runRclone("check", "--download", "--exclude", ".hopcopy/**", source, remote)
 				f.requireWithinCap(job)
 				return job

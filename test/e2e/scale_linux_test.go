@@ -17,14 +17,14 @@ import (
 // startFastCluster starts a cluster whose links do not limit a job of many small objects.
 // When the test ends, it checks the peak memory of every process.
 func (f *fixture) startFastCluster() {
-	f.cli.Flags = append(f.cli.Flags, "--scale", "10")
-	monitor := f.cli.StartMonitor(f.ctx)
-	f.startCluster()
-	f.t.Cleanup(func() {
+	f.CLI.Flags = append(f.CLI.Flags, "--scale", "10")
+	monitor := f.CLI.StartMonitor(f.Ctx)
+	f.StartCluster()
+	f.T.Cleanup(func() {
 		for _, prefix := range []string{harness.CoordinatorPrefix, harness.GatewayPrefix} {
 			peakRSSBytes := monitor.GetUsage(prefix).PeakRSSBytes
-			require.Positive(f.t, peakRSSBytes, prefix)
-			require.Less(f.t, peakRSSBytes, int64(256*units.MiB), prefix)
+			require.Positive(f.T, peakRSSBytes, prefix)
+			require.Less(f.T, peakRSSBytes, int64(256*units.MiB), prefix)
 		}
 	})
 }
@@ -58,14 +58,14 @@ func TestEveryDeniedObjectIsReportedInBoundedMemory(t *testing.T) {
 	f.destinations = []string{"synthetic://" + f.destinations[0] + parameters + "&seed=1"}
 	f.startFastCluster()
 	job := f.runCopy(0, "--max-cost", "1", "--detach")
-	f.waitUntil("the job ends", func() bool {
-		job = fetchDocument[harness.Job](f, 0, "job", "status", job.ID)
+	f.WaitUntil("the job ends", func() bool {
+		job = f.GetJob(job.ID)
 		return job.HasStopped()
 	})
 	require.Equal(t, "failed", job.State, job.Reason)
 	require.EqualValues(t, objectCount, job.ObjectsFailed)
-	require.Less(t, len(f.cli.RunCommand(f.ctx, "job", "status", job.ID, "--json").Stdout), 64<<10)
-	report := f.cli.RunCommand(f.ctx, "job", "report", job.ID, "--format", "csv")
+	require.Less(t, len(f.RunCommand("job", "status", job.ID, "--json").Stdout), 64<<10)
+	report := f.RunCommand("job", "report", job.ID, "--format", "csv")
 	require.Equal(t, objectCount, strings.Count(report.Stdout, "failed,"), report.Stderr)
 	f.requireWithinCap(job)
 }
@@ -73,7 +73,7 @@ func TestEveryDeniedObjectIsReportedInBoundedMemory(t *testing.T) {
 func TestConcurrentJobsShareTheVMLimits(t *testing.T) {
 	f := newFixture(t)
 	f.generateSource(60*units.MB, 100)
-	f.startCluster()
+	f.StartCluster()
 	firstProcess, _ := f.startCopy("--max-cost", "1")
 
 	other := *f
@@ -83,22 +83,22 @@ func TestConcurrentJobsShareTheVMLimits(t *testing.T) {
 	second := other.runCopy(0, "--max-cost", "0.002", "--detach")
 	vmLimits := map[string]int{sourceRegion: 2, relayRegion: 3, destinationRegions[0]: 2, destinationRegions[1]: 2}
 	hasWaited := false
-	f.waitUntil("the second job ends", func() bool {
-		nodes := f.listNodes()
+	f.WaitUntil("the second job ends", func() bool {
+		nodes := f.GetStatus().Nodes
 		for region, limit := range vmLimits {
 			require.LessOrEqual(t, len(slices.DeleteFunc(slices.Clone(nodes), func(node harness.Node) bool {
 				return node.Region != region
 			})), limit, region)
 		}
-		second = fetchDocument[harness.Job](f, 0, "job", "status", second.ID)
+		second = f.GetJob(second.ID)
 		hasWaited = hasWaited ||
 			strings.Contains(second.Reason, "waiting for a VM") && strings.Contains(second.Reason, "other jobs use all")
 		return second.HasStopped()
 	})
 	require.True(t, hasWaited, second.Events)
 	other.requireDone(second)
-	first := f.waitForJob(firstProcess, 0)
+	first := f.WaitForJob(firstProcess, 0)
 	f.requireDone(first)
-	require.InDelta(t, fetchDocument[harness.Invoice](f, 0, "cluster", "invoice").TotalUSD,
+	require.InDelta(t, harness.RequireDocument[harness.Invoice](f, 0, "cluster", "invoice").TotalUSD,
 		f.getInvoice(first).TotalUSD+f.getInvoice(second).TotalUSD, 1e-7)
 }

@@ -17,7 +17,7 @@ func TestLocationsThatOverlapThroughABindMountFailTheJob(t *testing.T) {
 		f.writeSourceKeys("run/lane/x", "run/lane/lane/x", "other/y")
 		volume := f.source
 		mirror := t.TempDir()
-		f.startCluster()
+		f.StartCluster()
 		for _, layout := range []struct{ mounted, source, destination string }{
 			{volume, volume + "/run/lane", mirror + "/run"},
 			{volume, volume + "/run", mirror + "/run"},
@@ -55,7 +55,7 @@ func TestDestinationThatIsMountedInsideTheSourceFailsTheJob(t *testing.T) {
 		f.writeSourceKeys("lane/x")
 		mountPoint := filepath.Join(f.source, "previous")
 		require.NoError(t, os.Mkdir(mountPoint, 0o755))
-		f.startCluster()
+		f.StartCluster()
 		for _, mounted := range []string{volume + "/copy/lane", volume} {
 			require.NoError(t, syscall.Mount(mounted, mountPoint, "", syscall.MS_BIND, ""))
 			require.Contains(t, f.runCopy(1, "--max-cost", "1").Reason, "another mount", mounted)
@@ -74,7 +74,7 @@ func TestSourceThatAShareAlsoServesAsTheDestinationIsNotChanged(t *testing.T) {
 		f.writeSourceFile("lane/lane/x", []byte("inner"))
 		share := f.source
 		f.mountShare(share, &faultyShare{})
-		f.startCluster()
+		f.StartCluster()
 		for source, destination := range map[string]string{"-backing/lane": "", "-backing": "/lane"} {
 			f.source = share + source
 			f.destinations = []string{share + destination}
@@ -92,7 +92,7 @@ func TestNewDestinationInsideTheSourceFailsTheJobThroughAShare(t *testing.T) {
 		f.writeSourceKeys("key.bam", "lane/key.bam")
 		share := f.source
 		f.mountShare(share, &faultyShare{})
-		f.startCluster()
+		f.StartCluster()
 		for _, suffixes := range [][2]string{{"-backing", "/new/copy"}, {"", "-backing/lane/new"}} {
 			f.source = share + suffixes[0]
 			f.destinations = []string{share + suffixes[1]}
@@ -114,7 +114,7 @@ func TestShareOfASubdirectoryOfTheDestinationIsNotChanged(t *testing.T) {
 		require.NoError(t, os.Chtimes(share+"/x", time.Time{}, time.Unix(1_600_000_000, 0)))
 		f.writeSourceFile("share/lane/x", []byte("inner"))
 		f.writeSourceFile("lane/x", []byte("beside"))
-		f.startCluster()
+		f.StartCluster()
 		for _, f.source = range []string{share, parent} {
 			require.Contains(t, f.runCopy(1, "--max-cost", "1").Reason, "is a subdirectory of destination")
 			requireContent(t, "outer", share, "x")
@@ -130,7 +130,7 @@ func TestEarlierCopyInASubdirectoryOfTheDestinationIsNotTakenForTheSource(t *tes
 		f.writeSourceKeys("key", "lane/other")
 		f.mountShare(f.source, &faultyShare{})
 		destination := f.destinations[0]
-		f.startCluster()
+		f.StartCluster()
 		for _, subdirectory := range []string{"/lane", ""} {
 			f.destinations = []string{destination + subdirectory}
 			f.runCopy(0, "--max-cost", "1")
@@ -149,7 +149,7 @@ func TestOverlapCheckDoesNotExamineAnUnselectedShare(t *testing.T) {
 		f.writeSourceKeys("share/archived", "lane/first", "lane/second")
 		listPath := filepath.Join(t.TempDir(), "list")
 		require.NoError(t, os.WriteFile(listPath, []byte("lane/first\n"), 0o644))
-		f.startCluster()
+		f.StartCluster()
 		f.runCopy(0, "--max-cost", "1", "--files-from", listPath)
 		f.runCopy(0, "--max-cost", "1", "--include", "/lane/")
 		require.FileExists(t, f.destinations[0]+"/lane/second")

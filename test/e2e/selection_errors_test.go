@@ -28,7 +28,7 @@ func TestMistakenSelectionSendsNothing(t *testing.T) {
 		{[]string{"--include", "/s1.vcf", "--checksums", misplacedList}, 2, "--checksums checks nothing"},
 	} {
 		f.destinations = []string{filepath.Join(filepath.Dir(f.source), fmt.Sprint("copy-", index))}
-		result := f.cli.RunCommand(f.ctx, f.buildCopyArguments(append(test.flags, "--max-cost", "1")...)...)
+		result := f.RunCommand(f.buildCopyArguments(append(test.flags, "--max-cost", "1")...)...)
 		assert.Equal(t, test.expectedExitCode, result.ExitCode, "%q: %s", test.flags, result.Stderr)
 		assert.Contains(t, result.Stderr, test.expectedMessage)
 		assert.NoDirExists(t, f.destinations[0])
@@ -39,7 +39,7 @@ func TestJobReportsMatchAndChecksumCounts(t *testing.T) {
 	f := newFixture(t)
 	f.writeSourceKeys("calls.zarr/0/0", "calls.zarr/tmp/1", "calls.zarr/.zattrs", "other")
 	list := f.writeList(fmt.Sprintf("%x  calls.zarr/0/0\n%[1]x  other\n", md5.Sum([]byte("calls.zarr/0/0"))))
-	result := f.cli.RunCommand(f.ctx, f.buildCopyArguments("--max-cost", "1", "--json=false", "--checksums", list,
+	result := f.RunCommand(f.buildCopyArguments("--max-cost", "1", "--json=false", "--checksums", list,
 		"--exclude", "tmp/", "--exclude", "*.log", "--include", "*.zarr/")...)
 	require.Zero(t, result.ExitCode, result.Stderr)
 	f.requirePublishedFiles("calls.zarr/0/0", "calls.zarr/.zattrs")

@@ -25,17 +25,17 @@ func (f *fixture) writeSourceKeys(keys ...string) {
 }
 
 func (f *fixture) writeList(content string) string {
-	path := filepath.Join(f.t.TempDir(), "list")
-	require.NoError(f.t, os.WriteFile(path, []byte(content), 0o644))
+	path := filepath.Join(f.T.TempDir(), "list")
+	require.NoError(f.T, os.WriteFile(path, []byte(content), 0o644))
 	return path
 }
 
 // requirePublishedFiles checks that each destination has exactly the expected files.
 func (f *fixture) requirePublishedFiles(expected ...string) {
-	f.t.Helper()
+	f.T.Helper()
 	for _, destination := range f.destinations {
 		var keys []string
-		require.NoError(f.t, fs.WalkDir(os.DirFS(destination), ".", func(key string, entry fs.DirEntry, err error) error {
+		require.NoError(f.T, fs.WalkDir(os.DirFS(destination), ".", func(key string, entry fs.DirEntry, err error) error {
 			if key == ".hopcopy" {
 				return fs.SkipDir
 			}
@@ -44,7 +44,7 @@ func (f *fixture) requirePublishedFiles(expected ...string) {
 			}
 			return err
 		}))
-		require.ElementsMatch(f.t, expected, keys)
+		require.ElementsMatch(f.T, expected, keys)
 	}
 }
 
@@ -55,16 +55,16 @@ func TestGlobsSelectKeysAndSkipWhatCannotBeCopied(t *testing.T) {
 	require.NoError(t, os.Mkdir(filepath.Join(f.source, "lost+found"), 0))
 	flags := []string{"--max-cost", "1", "--exclude", "tmp/", "--exclude", "/lost+found", "--include", "*.{bam,bai}"}
 
-	quote := f.cli.RunCommand(f.ctx, f.buildCopyArguments(append(flags, "--dry-run", "--json=false")...)...)
+	quote := f.RunCommand(f.buildCopyArguments(append(flags, "--dry-run", "--json=false")...)...)
 	require.Zero(t, quote.ExitCode, quote.Stderr)
 	require.Regexp(t, `(?s)2 objects.*Routes.*aws:source ->.*VMs.*Cost +\$`, quote.Stdout)
 	require.NoDirExists(t, f.destinations[0])
 
 	f.runCopy(0, flags...)
 	f.requirePublishedFiles("a.bam", "lane/b.bai")
-	require.True(t, fetchDocument[verification](f, 0, "verify", f.destinations[0]).Marker.Partial)
+	require.True(t, harness.RequireDocument[verification](f, 0, "verify", f.destinations[0]).Marker.Partial)
 
-	invalid := f.cli.RunCommand(f.ctx, f.buildCopyArguments("--max-cost", "1", "--exclude", "[a")...)
+	invalid := f.RunCommand(f.buildCopyArguments("--max-cost", "1", "--exclude", "[a")...)
 	require.Equal(t, 2, invalid.ExitCode)
 	require.Contains(t, invalid.Stderr, `invalid glob "[a"`)
 }
@@ -104,8 +104,8 @@ func TestChecksumListFailsMismatchesWithoutPublishingThem(t *testing.T) {
 	}, f.getStatuses(job, 1))
 	require.Equal(t, job.Destinations[0].BytesVerified, job.Destinations[0].BytesDelivered)
 	f.requirePublishedFiles("good", "large-good", "unlisted", "unchanged")
-	require.False(t, fetchDocument[verification](f, 1, "verify", f.destinations[0]).Complete)
-	require.Equal(t, 1, f.cli.RunCommand(f.ctx, "job", "report", job.ID, "--format", "b3sum").ExitCode)
+	require.False(t, harness.RequireDocument[verification](f, 1, "verify", f.destinations[0]).Complete)
+	require.Equal(t, 1, f.RunCommand("job", "report", job.ID, "--format", "b3sum").ExitCode)
 }
 
 func TestDestinationEmptiedAfterItsLastReceiptIsRepaired(t *testing.T) {
@@ -116,13 +116,13 @@ func TestDestinationEmptiedAfterItsLastReceiptIsRepaired(t *testing.T) {
 			f := newFixture(t)
 			f.generateSource(8*units.MB, 20)
 			f.writeSourceKeys("sentinel")
-			f.startCluster()
+			f.StartCluster()
 			f.runCopy(0, "--max-cost", "1")
 			require.NoError(t, os.RemoveAll(f.destinations[1]))
-			require.NoError(t, f.cli.ChangeLink(f.ctx, sourceRegion, "*", "--rate-factor", "0.01"))
+			require.NoError(t, f.CLI.ChangeLink(f.Ctx, sourceRegion, "*", "--rate-factor", "0.01"))
 			id := f.runCopy(0, append(flags, "--max-cost", "1", "--detach")...).ID
-			f.waitUntil("the listing ends", func() bool {
-				return fetchDocument[harness.Job](f, 0, "job", "status", id).State == "running"
+			f.WaitUntil("the listing ends", func() bool {
+				return f.GetJob(id).State == "running"
 			})
 
 			lanes, err := filepath.Glob(filepath.Join(f.destinations[0], "lane*"))
@@ -130,8 +130,8 @@ func TestDestinationEmptiedAfterItsLastReceiptIsRepaired(t *testing.T) {
 			for _, path := range append(lanes, filepath.Join(f.destinations[0], "sentinel")) {
 				require.NoError(t, os.RemoveAll(path))
 			}
-			require.NoError(t, f.cli.ChangeLink(f.ctx, "*", "*", "--heal"))
-			f.requireDone(fetchDocument[harness.Job](f, 0, "job", "wait", id))
+			require.NoError(t, f.CLI.ChangeLink(f.Ctx, "*", "*", "--heal"))
+			f.requireDone(f.RunJobCommand(0, "job", "wait", id))
 			if flags != nil {
 				requirePublishedLast(t, filepath.Join(f.destinations[1], "sentinel"), f.destinations[0], 20)
 			}
@@ -143,18 +143,18 @@ func TestSentinelIsPublishedLastAndAnotherSelectionDoesNotAttach(t *testing.T) {
 	f := newFixture(t)
 	f.generateSource(8*units.MB, 100)
 	f.writeSourceKeys("CopyComplete.txt")
-	f.startCluster()
-	require.NoError(t, f.cli.ChangeLink(f.ctx, sourceRegion, "*", "--rate-factor", "0.01"))
+	f.StartCluster()
+	require.NoError(t, f.CLI.ChangeLink(f.Ctx, sourceRegion, "*", "--rate-factor", "0.01"))
 	flags := []string{"--max-cost", "1", "--publish-last", "CopyComplete.txt"}
 	first := f.runCopy(0, append(flags, "--detach")...)
 
-	conflict := f.cli.RunCommand(f.ctx, f.buildCopyArguments(append(flags, "--files-from", f.writeList("a\n"))...)...)
+	conflict := f.RunCommand(f.buildCopyArguments(append(flags, "--files-from", f.writeList("a\n"))...)...)
 	require.Equal(t, 1, conflict.ExitCode)
 	require.Contains(t, conflict.Stderr, first.ID+" has the same locations but a different --files-from")
 	require.Equal(t, first.ID, f.runCopy(0, append(flags, "--detach")...).ID)
 
-	require.NoError(t, f.cli.ChangeLink(f.ctx, "*", "*", "--heal"))
-	f.requireDone(fetchDocument[harness.Job](f, 0, "job", "wait", first.ID))
+	require.NoError(t, f.CLI.ChangeLink(f.Ctx, "*", "*", "--heal"))
+	f.requireDone(f.RunJobCommand(0, "job", "wait", first.ID))
 	for _, destination := range f.destinations {
 		requirePublishedLast(t, filepath.Join(destination, "CopyComplete.txt"), destination, 100)
 	}
@@ -178,8 +178,8 @@ func requirePublishedLast(t *testing.T, sentinelPath, destination string, object
 func TestWorkStoreInsideTheSourceMustBeExcluded(t *testing.T) {
 	f := newFixture(t)
 	f.writeSourceKeys("a")
-	f.startCluster("--work-store", filepath.Join(f.source, "work"))
-	rejected := f.cli.RunCommand(f.ctx, f.buildCopyArguments("--max-cost", "1")...)
+	f.StartCluster("--work-store", filepath.Join(f.source, "work"))
+	rejected := f.RunCommand(f.buildCopyArguments("--max-cost", "1")...)
 	require.Equal(t, 1, rejected.ExitCode)
 	require.Contains(t, rejected.Stderr, "is inside the source")
 

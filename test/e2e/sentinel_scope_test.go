@@ -49,7 +49,7 @@ func TestDeleteKeepsADirectoryThatHoldsOnlyExcludedFiles(t *testing.T) {
 
 func TestOtherContentFailsAKeyOnlyAtItsDestination(t *testing.T) {
 	f := newFixture(t)
-	f.startCluster()
+	f.StartCluster()
 	flags := []string{"--max-cost", "1", "--existing", "fail"}
 	f.writeSourceKeys("edited")
 	f.runCopy(0, flags...)

@@ -26,7 +26,7 @@ func newSeparationFixture(t *testing.T) *fixture {
 	f.useMesh(mesh)
 	f.generateSource(units.Bytes(*separationSizeMB)*units.MB, 300)
 	f.writeSourceFile("READY", []byte("sentinel"))
-	f.startCluster()
+	f.StartCluster()
 	return f
 }
 
@@ -34,16 +34,16 @@ func newSeparationFixture(t *testing.T) *fixture {
 func (f *fixture) requireCatchUp(process *harness.Process, start time.Time) {
 	f.awaitFirstMarker()
 	markerTime := time.Since(start)
-	require.FileExists(f.t, filepath.Join(f.destinations[0], "READY"))
-	require.NoFileExists(f.t, filepath.Join(f.destinations[1], "READY"))
+	require.FileExists(f.T, filepath.Join(f.destinations[0], "READY"))
+	require.NoFileExists(f.T, filepath.Join(f.destinations[1], "READY"))
 	f.changeRegionLinks(destinationRegions[1], "--heal")
-	job := f.waitForJob(process, 0)
-	f.t.Logf("first marker after %v, done after %.1f s for $%.5f; the quote was %.1f s\n%v",
+	job := f.WaitForJob(process, 0)
+	f.T.Logf("first marker after %v, done after %.1f s for $%.5f; the quote was %.1f s\n%v",
 		markerTime, job.ElapsedSeconds, job.SpentUSD, job.AdmittedPlan.DurationSeconds, job.Events)
 	f.requireDone(job)
-	require.Len(f.t, job.FindEvents("separated"), 1)
+	require.Len(f.T, job.FindEvents("separated"), 1)
 	for _, event := range job.FindEvents("relisting") {
-		require.NotContains(f.t, event.Message, "receipt")
+		require.NotContains(f.T, event.Message, "receipt")
 	}
 }
 
@@ -58,12 +58,12 @@ func TestHealthyDestinationIsCompletedWhileAnotherIsCutOff(t *testing.T) {
 func TestHealthyDestinationIsCompletedIfAnotherIsCutOffAtSubmit(t *testing.T) {
 	f := newSeparationFixture(t)
 	f.changeRegionLinks(destinationRegions[1], "--cut")
-	process := f.cli.StartCommand(f.ctx, f.buildCopyArguments("--max-cost=2", "--publish-last=READY")...)
+	process := f.StartCommand(f.buildCopyArguments("--max-cost=2", "--publish-last=READY")...)
 	f.requireCatchUp(process, time.Now())
 }
 
 func (f *fixture) awaitFirstMarker() {
-	f.waitUntil("the first destination has its marker", func() bool {
+	f.WaitUntil("the first destination has its marker", func() bool {
 		_, err := os.Stat(filepath.Join(f.destinations[0], ".hopcopy", "complete.json"))
 		return err == nil
 	})
@@ -75,8 +75,8 @@ func TestDestinationThatLosesDataAfterItsEarlyMarkerIsRepaired(t *testing.T) {
 			f := newSeparationFixture(t)
 			process, job := f.startCopy("--max-cost=2")
 			f.changeRegionLinks(destinationRegions[1], "--cut")
-			f.waitUntil("the first destination is complete", func() bool {
-				return len(fetchDocument[harness.Job](f, 0, "job", "status", job.ID).FindEvents("destination_done")) > 0
+			f.WaitUntil("the first destination is complete", func() bool {
+				return len(f.GetJob(job.ID).FindEvents("destination_done")) > 0
 			})
 			paths, err := filepath.Glob(filepath.Join(f.destinations[0], pattern))
 			require.NoError(t, err)
@@ -85,7 +85,7 @@ func TestDestinationThatLosesDataAfterItsEarlyMarkerIsRepaired(t *testing.T) {
 				require.NoError(t, os.RemoveAll(path))
 			}
 			f.changeRegionLinks(destinationRegions[1], "--heal")
-			f.requireDone(f.waitForJob(process, 0))
+			f.requireDone(f.WaitForJob(process, 0))
 		})
 	}
 }

@@ -11,13 +11,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/test/bucketserver"
+	"github.com/hopcopy/hopcopy/test/harness"
 )
 
 // failKeyOnWrite returns a bucket in which another program creates key just before the job's first write of it.
 func (f *fixture) failKeyOnWrite(key string) proxiedBucket {
 	destination := f.startProxiedBucket("s3")
 	createObject := sync.OnceFunc(func() {
-		assert.NoError(f.t, destination.direct.PutObject(f.ctx, "run/"+key, []byte("partner"), nil))
+		assert.NoError(f.T, destination.direct.PutObject(f.Ctx, "run/"+key, []byte("partner"), nil))
 	})
 	destination.SetHandler(func(e *bucketserver.Exchange) {
 		if isDataWrite(e) && strings.HasSuffix(e.Request.URL.Path, "/run/"+key) {
@@ -32,20 +33,20 @@ func (f *fixture) failKeyOnWrite(key string) proxiedBucket {
 func (f *fixture) copyWithSentinels(destination proxiedBucket) map[string]string {
 	job := f.copyLocations(1, sourceRegion+"="+f.source, destination.formatLocation("run"), "--publish-last", "*.done")
 	statuses, rowCounts := map[string]string{}, map[string]int{}
-	for _, object := range fetchDocument[jobReport](f, 0, "job", "report", job.ID).Objects {
+	for _, object := range harness.RequireDocument[jobReport](f, 0, "job", "report", job.ID).Objects {
 		statuses[object.Key] = object.Status
 		rowCounts[object.Status]++
 	}
-	status := fetchDocument[struct{ Destinations []destinationCounts }](f, 0, "job", "status", job.ID)
+	status := harness.RequireDocument[struct{ Destinations []destinationCounts }](f, 0, "job", "status", job.ID)
 	for name, count := range status.Destinations[0].Counts {
-		require.Equal(f.t, rowCounts[name], count, name)
+		require.Equal(f.T, rowCounts[name], count, name)
 	}
 	return statuses
 }
 
 func (b proxiedBucket) requireNoObject(key string) {
-	_, _, err := b.direct.OpenObject(b.f.ctx, "run/"+key)
-	require.Error(b.f.t, err, key)
+	_, _, err := b.direct.OpenObject(b.f.Ctx, "run/"+key)
+	require.Error(b.f.T, err, key)
 }
 
 func TestSentinelsOfADirectoryFailTogetherInTransfer(t *testing.T) {

@@ -16,9 +16,9 @@ func TestStatedCapSufficesWhilePaidDownloadsAreInProgress(t *testing.T) {
 	// With downloadLatency, about 2 MB are being read whenever the job checks its remaining cost.
 	const downloadLatency = time.Second
 	f, proxy := newProxiedSourceFixture(t, map[string][]byte{"reads": generateBytes(sizeBytes)})
-	f.cli.Environment = append(f.cli.Environment, "AWS_ENDPOINT_URL=http://s3.test", "HTTP_PROXY=http://"+proxy.Address)
+	f.CLI.Environment = append(f.CLI.Environment, "AWS_ENDPOINT_URL=http://s3.test", "HTTP_PROXY=http://"+proxy.Address)
 	runCopy := func(expectedExitCode int, maxCostUSD float64) harness.Job {
-		return fetchDocument[harness.Job](f, expectedExitCode, "cp", sourceRegion+"="+f.source,
+		return f.RunJobCommand(expectedExitCode, "cp", sourceRegion+"="+f.source,
 			relayRegion+"="+f.destinations[0], "--compress", "off", "--max-cost", harness.FormatNumber(maxCostUSD))
 	}
 	refused := runCopy(harness.ExitRefused, sizeBytes*internetUSDPerGB/1e9)

@@ -9,7 +9,6 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
 	"github.com/hopcopy/hopcopy/internal/plan/profile/profiletest"
-	"github.com/hopcopy/hopcopy/test/harness"
 )
 
 func TestCopyFinishesAroundALinkThatFallsToAThousandth(t *testing.T) {
@@ -22,7 +21,7 @@ func TestCopyFinishesAroundALinkThatFallsToAThousandth(t *testing.T) {
 		Region: profile.Region{MaxVMs: 1, VMEgress: 0.04, VMIngress: 0.04, VMPrice: 0.005},
 		Link:   profile.Link{RatePerVM: 0.01, Price: 0.02, RTT: 10 * time.Millisecond},
 	})
-	f.startCluster()
+	f.StartCluster()
 	job := f.runCopy(0, "--max-cost", "1", "--detach")
 	countRelayedBytes := func() (size int64) {
 		for _, link := range f.getInvoice(job).Links {
@@ -32,9 +31,9 @@ func TestCopyFinishesAroundALinkThatFallsToAThousandth(t *testing.T) {
 		}
 		return size
 	}
-	f.waitUntil("the relay forwards chunks", func() bool { return countRelayedBytes() > int64(size/20) })
-	require.NoError(t, f.cli.ChangeLink(f.ctx, relayRegion, destinationRegions[0], "--rate-factor", "0.001"))
-	job = fetchDocument[harness.Job](f, 0, "job", "wait", job.ID)
+	f.WaitUntil("the relay forwards chunks", func() bool { return countRelayedBytes() > int64(size/20) })
+	require.NoError(t, f.CLI.ChangeLink(f.Ctx, relayRegion, destinationRegions[0], "--rate-factor", "0.001"))
+	job = f.RunJobCommand(0, "job", "wait", job.ID)
 	f.requireDone(job)
 	require.Positive(t, job.BytesResent, "the chunks at the slow link took another path")
 	require.Less(t, job.BytesResent, int64(size/4))

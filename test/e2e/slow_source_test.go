@@ -13,7 +13,6 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
 	"github.com/hopcopy/hopcopy/internal/plan/profile/profiletest"
-	"github.com/hopcopy/hopcopy/test/harness"
 )
 
 func TestSegmentsReturnedByASlowSourceAreSentOnce(t *testing.T) {
@@ -27,19 +26,19 @@ func TestSegmentsReturnedByASlowSourceAreSentOnce(t *testing.T) {
 		Region: profile.Region{MaxVMs: 2, VMEgress: 0.04, VMIngress: 0.04, VMPrice: 0.005},
 		Link:   profile.Link{RatePerVM: 0.04, Price: 0.02, RTT: 10 * time.Millisecond},
 	})
-	f.startCluster()
-	require.NoError(t, f.cli.ChangeLink(f.ctx, sourceRegion, "*", "--rate-factor", "0.02"))
+	f.StartCluster()
+	require.NoError(t, f.CLI.ChangeLink(f.Ctx, sourceRegion, "*", "--rate-factor", "0.02"))
 	job := f.runCopy(0, "--max-cost", "1", "--detach")
-	f.waitUntil("a segment is returned", func() bool {
-		logPaths, err := filepath.Glob(filepath.Join(f.cli.StateDirectory, "logs", "*"))
+	f.WaitUntil("a segment is returned", func() bool {
+		logPaths, err := filepath.Glob(filepath.Join(f.CLI.StateDirectory, "logs", "*"))
 		require.NoError(t, err)
 		return slices.ContainsFunc(logPaths, func(path string) bool {
 			content, err := os.ReadFile(path)
 			return err == nil && bytes.Contains(content, []byte("unstarted segment returned"))
 		})
 	})
-	require.NoError(t, f.cli.ChangeLink(f.ctx, sourceRegion, "*", "--rate-factor", "1"))
-	job = fetchDocument[harness.Job](f, 0, "job", "wait", job.ID)
+	require.NoError(t, f.CLI.ChangeLink(f.Ctx, sourceRegion, "*", "--rate-factor", "1"))
+	job = f.RunJobCommand(0, "job", "wait", job.ID)
 	f.requireDone(job)
 	require.Zero(t, job.BytesResent)
 	for _, link := range f.getInvoice(job).Links {

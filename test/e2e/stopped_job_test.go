@@ -13,10 +13,10 @@ import (
 func TestChangesWhileAJobIsStoppedAreCopied(t *testing.T) {
 	for name, stopJob := range map[string]func(*fixture, *harness.Process, harness.Job){
 		"pause": func(f *fixture, _ *harness.Process, job harness.Job) {
-			fetchDocument[harness.Job](f, 0, "job", "pause", job.ID)
+			f.RunJobCommand(0, "job", "pause", job.ID)
 		},
 		"interrupt": func(f *fixture, process *harness.Process, _ harness.Job) {
-			require.NoError(f.t, process.Process.Signal(os.Interrupt))
+			require.NoError(f.T, process.Process.Signal(os.Interrupt))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -26,7 +26,7 @@ func TestChangesWhileAJobIsStoppedAreCopied(t *testing.T) {
 			f.runCopy(0, "--max-cost", "1")
 			f.writeSourceFile("large", generateBytes(40e6))
 			// startCopy expects a cluster without other jobs.
-			f.cli.StateDirectory += "-second"
+			f.CLI.StateDirectory += "-second"
 			process, before := f.startCopy("--max-cost", "1")
 			stopJob(f, process, before)
 			require.NotZero(t, process.WaitForResult().ExitCode)
@@ -38,7 +38,7 @@ func TestChangesWhileAJobIsStoppedAreCopied(t *testing.T) {
 			require.Equal(t, before.ID, after.ID)
 			f.requireDone(after)
 			require.EqualValues(t, 4, after.Destinations[0].ObjectsNeeded)
-			report := f.cli.RunCommand(f.ctx, "job", "report", after.ID, "--format", "csv",
+			report := f.RunCommand("job", "report", after.ID, "--format", "csv",
 				"--destination", destinationRegions[0])
 			require.Contains(t, report.Stdout, "copied")
 			require.NotContains(t, report.Stdout, "unchanged")

@@ -64,20 +64,20 @@ func (f *fixture) mountDestination(size units.Bytes) (remount func(flags uintptr
 	mount := func(flags uintptr, size units.Bytes) error {
 		return syscall.Mount("tmpfs", path, "tmpfs", flags, fmt.Sprint("size=", int64(size)))
 	}
-	require.NoError(f.t, os.Mkdir(path, 0o755))
+	require.NoError(f.T, os.Mkdir(path, 0o755))
 	if err := mount(0, size); err != nil {
-		f.t.Skip("cannot mount a tmpfs:", err)
+		f.T.Skip("cannot mount a tmpfs:", err)
 	}
-	f.t.Cleanup(func() { require.NoError(f.t, syscall.Unmount(path, syscall.MNT_DETACH)) })
+	f.T.Cleanup(func() { require.NoError(f.T, syscall.Unmount(path, syscall.MNT_DETACH)) })
 	return func(flags uintptr, size units.Bytes) {
-		f.waitUntil("no open file prevents the remount", func() bool { return mount(syscall.MS_REMOUNT|flags, size) == nil })
+		f.WaitUntil("no open file prevents the remount", func() bool { return mount(syscall.MS_REMOUNT|flags, size) == nil })
 	}
 }
 
 func (f *fixture) requirePauseCause(job harness.Job, cause syscall.Errno) {
-	f.t.Helper()
-	require.Contains(f.t, job.Reason, cause.Error())
-	require.Contains(f.t, job.Reason, f.destinations[1])
+	f.T.Helper()
+	require.Contains(f.T, job.Reason, cause.Error())
+	require.Contains(f.T, job.Reason, f.destinations[1])
 	f.requireWithinCap(job)
 }
 
@@ -87,9 +87,9 @@ func TestFullDestinationPausesWithTheCauseAndResumes(t *testing.T) {
 		remount := f.mountDestination(8 * units.MB)
 		job := f.runCopy(4, "--max-cost", "1")
 		f.requirePauseCause(job, syscall.ENOSPC)
-		f.requirePauseCause(fetchDocument[harness.Job](f, 4, "job", "resume", job.ID), syscall.ENOSPC)
+		f.requirePauseCause(f.RunJobCommand(4, "job", "resume", job.ID), syscall.ENOSPC)
 		remount(0, 100*units.MB)
-		f.requireDone(fetchDocument[harness.Job](f, 0, "job", "resume", job.ID))
+		f.requireDone(f.RunJobCommand(0, "job", "resume", job.ID))
 	})
 }
 
@@ -100,15 +100,15 @@ func TestReadOnlyDestinationPausesWithTheCauseAndResumes(t *testing.T) {
 		remount := f.mountDestination(capacity)
 		process, job := f.startCopy("--max-cost", "1")
 		remount(syscall.MS_RDONLY, capacity)
-		f.requirePauseCause(f.waitForJob(process, 4), syscall.EROFS)
+		f.requirePauseCause(f.WaitForJob(process, 4), syscall.EROFS)
 		remount(0, capacity)
-		f.requireDone(fetchDocument[harness.Job](f, 0, "job", "resume", job.ID))
+		f.requireDone(f.RunJobCommand(0, "job", "resume", job.ID))
 	})
 }
 
 func TestSourceObjectsThatChangeVanishOrAreUnreadableFailByName(t *testing.T) {
 	runInUserNamespace(t, 1000, func(f *fixture) {
-		t := f.t
+		t := f.T
 		content := generateBytes(24e6)
 		f.generateSource(4*units.MB, 50)
 		// Objects are sent in descending key order, so only the last key is partly sent when the source changes.

@@ -16,7 +16,7 @@ import (
 // startAPICluster starts a cluster with flags, and returns a caller that has its client certificate.
 func (f *fixture) startAPICluster(flags ...string) httpCaller {
 	f.writeSourceKeys("object")
-	address := f.startCluster(flags...).Nodes[0].Address
+	address := f.StartCluster(flags...).Nodes[0].Address
 	return httpCaller{f: f, address: address, credentialsPEM: f.readStateFile("client.pem")}
 }
 
@@ -37,7 +37,7 @@ func TestSubmitJobRejectsUnknownFieldsByName(t *testing.T) {
 		request := fmt.Sprintf(format, f.formatSpecFields(f.destinations[0]))
 		require.Contains(t, caller.requireStatus(http.StatusBadRequest, jobServicePath+"SubmitJob", request), field)
 	}
-	require.Empty(t, fetchDocument[harness.JobList](f, 0, "job", "list").Jobs)
+	require.Empty(t, f.ListJobs())
 }
 
 func TestSubmitJobRejectsAUsedRequestIDWithAnotherDestination(t *testing.T) {
@@ -66,12 +66,12 @@ func TestDeadlineIsRefusedIfAnotherJobNeedsTheVMsForItsOwn(t *testing.T) {
 	f.useMesh(newEndpointMesh())
 	// One job takes about 400 s on the only VM of each region, so two cannot meet a deadline of 600 s.
 	f.generateSource(5*units.MB, 50)
-	f.startCluster("--scale", "0.002")
+	f.StartCluster("--scale", "0.002")
 	both := f.destinations
 	f.destinations = both[:1]
 	first := f.runCopy(0, "--deadline", "600s", "--detach")
-	f.waitUntil("the first job runs", func() bool {
-		return fetchDocument[harness.Job](f, 0, "job", "status", first.ID).State == "running"
+	f.WaitUntil("the first job runs", func() bool {
+		return f.GetJob(first.ID).State == "running"
 	})
 	f.destinations = both[1:]
 	require.Contains(t, f.runCopy(harness.ExitRefused, "--deadline", "600s").Reason, first.ID)

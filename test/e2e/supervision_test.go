@@ -21,15 +21,15 @@ import (
 )
 
 func (f *fixture) signalLeader(signal syscall.Signal) (pid int) {
-	f.waitUntil("a leader is known", func() bool {
-		for _, node := range f.listNodes() {
+	f.WaitUntil("a leader is known", func() bool {
+		for _, node := range f.GetStatus().Nodes {
 			if node.Leader {
 				pid = node.PID
 			}
 		}
 		return pid > 0
 	})
-	require.NoError(f.t, syscall.Kill(pid, signal))
+	require.NoError(f.T, syscall.Kill(pid, signal))
 	return pid
 }
 
@@ -37,24 +37,24 @@ func TestConcurrentJobsUnderKillsStayWithinTheMonthlyBudget(t *testing.T) {
 	const budgetUSD = 0.013 // Each job costs about $0.004.
 	f := newFixture(t)
 	f.generateSource(40*units.MB, 100)
-	f.startCluster("--coordinators", "3", "--monthly-budget", fmt.Sprint(budgetUSD))
+	f.StartCluster("--coordinators", "3", "--monthly-budget", fmt.Sprint(budgetUSD))
 	submitJobs := func() {
 		for range 4 {
 			f.destinations = []string{filepath.Join(t.TempDir(), "west")}
-			f.cli.RunCommand(f.ctx, f.buildCopyArguments("--max-cost", "0.0055", "--detach")...)
+			f.RunCommand(f.buildCopyArguments("--max-cost", "0.0055", "--detach")...)
 		}
 	}
 	var jobs []harness.Job
 	waitForJobs := func() {
-		f.waitUntil("all jobs stop", func() bool {
-			jobs = fetchDocument[harness.JobList](f, 0, "job", "list").Jobs
+		f.WaitUntil("all jobs stop", func() bool {
+			jobs = f.ListJobs()
 			return !slices.ContainsFunc(jobs, func(job harness.Job) bool { return !job.HasStopped() })
 		})
 	}
-	readInvoice := func() float64 { return fetchDocument[harness.Invoice](f, 0, "cluster", "invoice").TotalUSD }
+	readInvoice := func() float64 { return harness.RequireDocument[harness.Invoice](f, 0, "cluster", "invoice").TotalUSD }
 	submitJobs()
 	for index, region := range []string{sourceRegion, destinationRegions[0]} {
-		f.waitUntil("the jobs spend", func() bool { return readInvoice() > 0.002*float64(index+1) })
+		f.WaitUntil("the jobs spend", func() bool { return readInvoice() > 0.002*float64(index+1) })
 		require.NoError(t, syscall.Kill(f.findGateway(region).PID, syscall.SIGKILL))
 		if index == 0 {
 			f.signalLeader(syscall.SIGKILL)
@@ -68,7 +68,7 @@ func TestConcurrentJobsUnderKillsStayWithinTheMonthlyBudget(t *testing.T) {
 	require.LessOrEqual(t, readInvoice(), budgetUSD)
 	require.Greater(t, readInvoice(), budgetUSD/2)
 	require.Equal(t, "refused", jobs[7].State)
-	require.Contains(t, f.cli.RunCommand(f.ctx, "job", "status", jobs[7].ID).Stdout, "raise --monthly-budget")
+	require.Contains(t, f.RunCommand("job", "status", jobs[7].ID).Stdout, "raise --monthly-budget")
 }
 
 func TestLocalClusterAppliesTheBudgetOfTheEnvironmentAndTheConfigurationFile(t *testing.T) {
@@ -79,21 +79,21 @@ func TestLocalClusterAppliesTheBudgetOfTheEnvironmentAndTheConfigurationFile(t *
 	require.NoError(t, os.WriteFile(configPath, []byte(lowBudget+"\n"), 0o600))
 	require.Contains(t, f.runCopy(harness.ExitRefused, "--max-cost=1", "--config", configPath).Reason, "monthly budget")
 
-	f.startCluster()
-	f.cli.Environment = []string{lowBudget}
-	rejected := f.cli.RunCommand(f.ctx, f.buildCopyArguments("--max-cost=1")...)
+	f.StartCluster()
+	f.CLI.Environment = []string{lowBudget}
+	rejected := f.RunCommand(f.buildCopyArguments("--max-cost=1")...)
 	require.Equal(t, 2, rejected.ExitCode)
 	require.Regexp(t, "HOPCOPY_MONTHLY_BUDGET is .*cluster down", rejected.Stderr)
-	jobs := fetchDocument[harness.JobList](f, 0, "job", "list").Jobs
+	jobs := f.ListJobs()
 	require.Len(t, jobs, 1)
-	require.NotContains(t, f.cli.RunCommand(f.ctx, "job", "cancel", jobs[0].ID).Stderr, "HOPCOPY_MONTHLY_BUDGET")
-	require.NoError(t, f.cli.StopCluster())
+	require.NotContains(t, f.RunCommand("job", "cancel", jobs[0].ID).Stderr, "HOPCOPY_MONTHLY_BUDGET")
+	require.NoError(t, f.CLI.StopCluster())
 
-	f.startCluster("--monthly-budget=2")
+	f.StartCluster("--monthly-budget=2")
 	require.Contains(t, f.runCopy(harness.ExitRefused, "--max-cost=1").Reason, "monthly budget")
-	require.NoError(t, f.cli.StopCluster())
+	require.NoError(t, f.CLI.StopCluster())
 
-	f.cli.Environment = []string{highBudget}
+	f.CLI.Environment = []string{highBudget}
 	job := f.runCopy(0, "--max-cost=3")
 	f.requireDone(job)
 	require.LessOrEqual(t, job.MaxCostUSD, 2.0)
@@ -109,14 +109,14 @@ func TestLocalClusterCallsTheConfiguredWebhookBeforeItStops(t *testing.T) {
 	t.Cleanup(server.Close)
 	f := newFixture(t)
 	f.writeSourceKeys("sample")
-	f.cli.Environment = []string{"HOPCOPY_WEBHOOK=" + server.URL}
+	f.CLI.Environment = []string{"HOPCOPY_WEBHOOK=" + server.URL}
 	f.runCopy(0, "--max-cost=1")
 	require.GreaterOrEqual(t, requestCount.Load(), int64(2))
 
-	f.cli.Environment = nil
-	f.startCluster()
-	f.cli.Environment = []string{"HOPCOPY_WEBHOOK=" + server.URL}
-	result := f.cli.RunCommand(f.ctx, f.buildCopyArguments("--max-cost=1")...)
+	f.CLI.Environment = nil
+	f.StartCluster()
+	f.CLI.Environment = []string{"HOPCOPY_WEBHOOK=" + server.URL}
+	result := f.RunCommand(f.buildCopyArguments("--max-cost=1")...)
 	require.Zero(t, result.ExitCode)
 	require.Contains(t, result.Stderr, "HOPCOPY_WEBHOOK is ignored")
 }
@@ -127,8 +127,8 @@ func TestLocalClusterReportsTheCoordinatorSettingsThatItDoesNotApply(t *testing.
 	for variable, expectedExitCode := range map[string]int{
 		"HOPCOPY_ALLOW_REGION": 2, "HOPCOPY_DENY_REGION": 2, "HOPCOPY_WORK_STORE": 0,
 	} {
-		f.cli.Environment = []string{variable + "=value"}
-		result := f.cli.RunCommand(f.ctx, f.buildCopyArguments("--max-cost=1")...)
+		f.CLI.Environment = []string{variable + "=value"}
+		result := f.RunCommand(f.buildCopyArguments("--max-cost=1")...)
 		require.Equal(t, expectedExitCode, result.ExitCode, result.Stderr)
 		require.Contains(t, result.Stderr, variable)
 	}
@@ -154,14 +154,14 @@ func TestWebhookIsRetriedByTheNextLeader(t *testing.T) {
 	t.Cleanup(server.Close)
 	f := newFixture(t)
 	waitForNotification := func(code int) (received any) {
-		f.waitUntil("the webhook is called", func() (exists bool) {
+		f.WaitUntil("the webhook is called", func() (exists bool) {
 			received, exists = notificationsByStatus.Load(code)
 			return exists
 		})
 		return received
 	}
 	f.writeSourceFile("sample", []byte("content"))
-	f.startCluster("--coordinators", "3", "--webhook", server.URL)
+	f.StartCluster("--coordinators", "3", "--webhook", server.URL)
 	job := f.runCopy(0, "--max-cost", "1", "--label", "partner=west")
 	rejected := waitForNotification(http.StatusServiceUnavailable).(notification)
 	f.signalLeader(syscall.SIGKILL)
@@ -179,24 +179,24 @@ func TestSpendIsReportedByMonthAndLabel(t *testing.T) {
 	}
 	f := newFixture(t)
 	f.writeSourceFile("sample", []byte("content"))
-	f.startCluster()
+	f.StartCluster()
 	first := f.runCopy(0, "--max-cost", "1", "--label", "partner=a", "--label", "week=1")
 	second := f.runCopy(0, "--max-cost", "1", "--label", "partner=a", "--label", "week=2")
 	f.runCopy(0, "--max-cost", "1", "--label", "partner=b", "--dry-run")
-	listing := f.cli.RunCommand(f.ctx, "job", "list", "--label", "partner=b").Stdout
+	listing := f.RunCommand("job", "list", "--label", "partner=b").Stdout
 	require.Regexp(t, `LABELS\njob-\w+ +done \(dry run\) .* gcp:west=/.* 20\d\d-\d\d-\d\d .* partner=b\n$`, listing)
-	require.Len(t, fetchDocument[spendDocument](f, 0, "cluster", "spend").Rows, 3)
-	require.Empty(t, fetchDocument[spendDocument](f, 0, "cluster", "spend", "--month", "2001-01").Rows)
-	rows := fetchDocument[spendDocument](f, 0, "cluster", "spend", "--by", "partner").Rows
+	require.Len(t, harness.RequireDocument[spendDocument](f, 0, "cluster", "spend").Rows, 3)
+	require.Empty(t, harness.RequireDocument[spendDocument](f, 0, "cluster", "spend", "--month", "2001-01").Rows)
+	rows := harness.RequireDocument[spendDocument](f, 0, "cluster", "spend", "--by", "partner").Rows
 	require.Len(t, rows, 2)
 	require.Equal(t, map[string]string{"partner": "a"}, rows[0].Labels)
 	require.InDelta(t, first.SpentUSD+second.SpentUSD, rows[0].SpentUSD, 1e-12)
-	require.Equal(t, 2, f.cli.RunCommand(f.ctx, f.buildCopyArguments("--max-cost", "1", "--label", "a b=c")...).ExitCode)
+	require.Equal(t, 2, f.RunCommand(f.buildCopyArguments("--max-cost", "1", "--label", "a b=c")...).ExitCode)
 }
 
 func TestKilledCommandReservesNoBudgetFromTheNextOne(t *testing.T) {
 	f := newFixture(t)
-	f.cli.Environment = []string{"HOPCOPY_MONTHLY_BUDGET=1"}
+	f.CLI.Environment = []string{"HOPCOPY_MONTHLY_BUDGET=1"}
 	f.generateSource(80*units.MB, 400)
 	source := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(source, "sample"), []byte("content"), 0o600))

@@ -26,33 +26,34 @@ type supplierFixture struct {
 
 func newSupplierFixture(t *testing.T, sizes map[string]int) *supplierFixture {
 	f := &supplierFixture{fixture: newFixture(t), contents: map[string][]byte{}}
-	f.startCluster()
+	f.StartCluster()
 	for key, size := range sizes {
 		f.contents[key] = make([]byte, size)
 		_, _ = rand.Read(f.contents[key])
 		f.writeSourceFile(key, f.contents[key])
 	}
 	f.supplier = destinationRegions[0] + "=" + f.destinations[0]
-	fetchDocument[harness.Job](f.fixture, 0, "cp", sourceRegion+"="+f.source, f.supplier, "--max-cost", "1")
+	f.RunJobCommand(0, "cp", sourceRegion+"="+f.source, f.supplier, "--max-cost", "1")
 	return f
 }
 
 // addPartner copies to the supplier and to a new destination in its region, whose content it checks.
 func (f *supplierFixture) addPartner(flags ...string) (harness.Job, map[string]string) {
-	job := fetchDocument[harness.Job](f.fixture, 0, append([]string{
+	job := f.RunJobCommand(0, append([]string{
 		"cp", sourceRegion + "=" + f.source, f.supplier, destinationRegions[0] + "=" + f.destinations[1],
 		"--supplier", f.supplier,
 	}, flags...)...)
 	f.requireWithinCap(job)
 	statuses := map[string]string{}
-	for _, row := range fetchDocument[struct{ Deliveries []historyRow }](f.fixture, 0, "history", "**", "--job", job.ID,
+	for _, row := range harness.RequireDocument[struct{ Deliveries []historyRow }](f, 0, "history", "**", "--job",
+		job.ID,
 		"--partner", f.destinations[1]).Deliveries {
 		content, err := os.ReadFile(filepath.Join(f.destinations[1], row.Key))
-		require.NoError(f.t, err)
-		require.True(f.t, bytes.Equal(f.contents[row.Key], content), row.Key)
+		require.NoError(f.T, err)
+		require.True(f.T, bytes.Equal(f.contents[row.Key], content), row.Key)
 		statuses[row.Key] = row.Status
 	}
-	require.True(f.t, fetchDocument[verification](f.fixture, 0, "verify", f.destinations[1]).Complete)
+	require.True(f.T, harness.RequireDocument[verification](f, 0, "verify", f.destinations[1]).Complete)
 	return job, statuses
 }
 
@@ -71,7 +72,7 @@ func TestNewPartnerIsSuppliedWithoutPayloadFromTheSource(t *testing.T) {
 func TestForgedCopyAndReceiptOfASupplierReachNobody(t *testing.T) {
 	f := newSupplierFixture(t,
 		map[string]int{"forged": 400_000, "forged-large": 6_000_000, "intact": 400_001, "unreadable": 400_002})
-	supplier, err := backend.Open(f.ctx, f.destinations[0], store.Options{})
+	supplier, err := backend.Open(f.Ctx, f.destinations[0], store.Options{})
 	require.NoError(t, err)
 	defer supplier.Close()
 	require.NoError(t, os.Chmod(filepath.Join(f.destinations[0], "unreadable"), 0))
@@ -83,7 +84,7 @@ func TestForgedCopyAndReceiptOfASupplierReachNobody(t *testing.T) {
 			}
 			stored.Checksum = checksum.HashObject(forged)
 		}
-		object, err := supplier.Stat(f.ctx, stored.Key)
+		object, err := supplier.Stat(f.Ctx, stored.Key)
 		require.NoError(t, err)
 		stored.DestinationVersion = object.Version
 	})
@@ -98,7 +99,7 @@ func TestForgedCopyAndReceiptOfASupplierReachNobody(t *testing.T) {
 
 func TestObjectWithoutARecordComesFromTheSource(t *testing.T) {
 	f := newSupplierFixture(t, map[string]int{"reads": 400_000})
-	require.NoError(t, os.RemoveAll(filepath.Join(f.cli.StateDirectory, "work/.hopcopy/history")))
+	require.NoError(t, os.RemoveAll(filepath.Join(f.CLI.StateDirectory, "work/.hopcopy/history")))
 	_, statuses := f.addPartner("--max-cost", "1")
 	require.Equal(t, map[string]string{"reads": "copied"}, statuses)
 
@@ -106,21 +107,21 @@ func TestObjectWithoutARecordComesFromTheSource(t *testing.T) {
 		"matches 0 destinations": {"--supplier", f.source},
 		"cannot be combined":     {"--supplier", f.supplier, "--deliver-once"},
 	} {
-		result := f.cli.RunCommand(f.ctx, f.buildCopyArguments(append(flags, "--max-cost", "1")...)...)
+		result := f.RunCommand(f.buildCopyArguments(append(flags, "--max-cost", "1")...)...)
 		require.Equal(t, 2, result.ExitCode)
 		require.Contains(t, result.Stderr, expected)
 	}
-	result := f.cli.RunCommand(f.ctx, f.buildCopyArguments("--supplier", f.supplier, "--max-cost", "1", "--dry-run")...)
+	result := f.RunCommand(f.buildCopyArguments("--supplier", f.supplier, "--max-cost", "1", "--dry-run")...)
 	require.Contains(t, result.Stderr, "supplies nobody")
 }
 
 func TestResumedJobTakesItsSuppliersFromTheNewCommand(t *testing.T) {
 	f := newSupplierFixture(t, map[string]int{"reads": 400_000})
-	require.NoError(t, f.cli.ChangeLink(f.ctx, "*", destinationRegions[0], "--cut"))
-	paused := fetchDocument[harness.Job](f.fixture, 0, "cp", sourceRegion+"="+f.source, f.supplier,
+	require.NoError(t, f.CLI.ChangeLink(f.Ctx, "*", destinationRegions[0], "--cut"))
+	paused := f.RunJobCommand(0, "cp", sourceRegion+"="+f.source, f.supplier,
 		destinationRegions[0]+"="+f.destinations[1], "--max-cost", "1", "--detach")
-	fetchDocument[harness.Job](f.fixture, 0, "job", "pause", paused.ID)
-	require.NoError(t, f.cli.ChangeLink(f.ctx, "*", destinationRegions[0], "--heal"))
+	f.RunJobCommand(0, "job", "pause", paused.ID)
+	require.NoError(t, f.CLI.ChangeLink(f.Ctx, "*", destinationRegions[0], "--heal"))
 	job, statuses := f.addPartner("--max-cost", "1")
 	require.Equal(t, paused.ID, job.ID)
 	require.Equal(t, map[string]string{"reads": "reused"}, statuses)

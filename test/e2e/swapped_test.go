@@ -26,24 +26,24 @@ func (f *fixture) copyOriginals() (original, copied string) {
 		f.writeSourceFile(key, []byte("old"))
 	}
 	original, copied = formatLocation(f.source), formatLocation(f.destinations[0])
-	f.startCluster()
+	f.StartCluster()
 	f.copyLocations(0, original, copied)
 	return original, copied
 }
 
 func (f *fixture) editCopy(key, content string) {
-	require.NoError(f.t, os.WriteFile(filepath.Join(f.destinations[0], key), []byte(content), 0o644))
+	require.NoError(f.T, os.WriteFile(filepath.Join(f.destinations[0], key), []byte(content), 0o644))
 }
 
 func (f *fixture) renameSource() {
-	require.NoError(f.t, os.Rename(f.source, f.source+"-renamed"))
+	require.NoError(f.T, os.Rename(f.source, f.source+"-renamed"))
 	f.source += "-renamed"
 }
 
 func (f *fixture) listReceiptFiles(directory string) []string {
 	paths, err := filepath.Glob(filepath.Join(directory, ".hopcopy/receipts/*/*"))
-	require.NoError(f.t, err)
-	require.NotEmpty(f.t, paths)
+	require.NoError(f.T, err)
+	require.NotEmpty(f.T, paths)
 	return paths
 }
 
@@ -51,22 +51,22 @@ func (f *fixture) listReceiptFiles(directory string) []string {
 func (f *fixture) removeSourceIDs(directory string) {
 	for _, path := range f.listReceiptFiles(directory) {
 		content, err := os.ReadFile(path)
-		require.NoError(f.t, err)
+		require.NoError(f.T, err)
 		receipts, err := receipt.Decode(content)
-		require.NoError(f.t, err)
+		require.NoError(f.T, err)
 		for i := range receipts {
 			receipts[i].SourceID = ""
 			receipts[i].UnixSeconds = 0
 			receipts[i].Flags = 0
 		}
-		require.NoError(f.t, os.WriteFile(path, receipt.Encode(receipts), 0))
+		require.NoError(f.T, os.WriteFile(path, receipt.Encode(receipts), 0))
 	}
 }
 
 // describeEntries returns the mode and inode of directory and of its entries, and the time and content of each file.
 func (f *fixture) describeEntries(directory string) map[string]string {
 	descriptions := map[string]string{}
-	require.NoError(f.t, filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
+	require.NoError(f.T, filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
 		if err != nil {
 			return err
 		} else if info.Name() == store.MetadataDirectory {
@@ -103,27 +103,27 @@ func (f *fixture) getExportPath() string {
 
 // moveCopy moves the copy of "run" to getExportPath.
 func (f *fixture) moveCopy() {
-	require.NoError(f.t, os.Mkdir(filepath.Dir(f.getExportPath()), 0o755))
-	require.NoError(f.t, os.Rename(f.destinations[0]+"/run", f.getExportPath()))
+	require.NoError(f.T, os.Mkdir(filepath.Dir(f.getExportPath()), 0o755))
+	require.NoError(f.T, os.Rename(f.destinations[0]+"/run", f.getExportPath()))
 }
 
 // linkDirectory returns a new directory whose entry "run" is a symbolic link to target.
 func (f *fixture) linkDirectory(target string) string {
-	parent := f.t.TempDir()
-	require.NoError(f.t, os.Symlink(target, parent+"/run"))
+	parent := f.T.TempDir()
+	require.NoError(f.T, os.Symlink(target, parent+"/run"))
 	return parent
 }
 
 // checkSwappedJobs requires that swapped jobs restore the lost files of the origin, and change nothing else in it.
 func (f *fixture) checkSwappedJobs(s swap) {
-	t := f.t
+	t := f.T
 	// A listing reaches "-lost" before ".hopcopy".
 	for _, name := range []string{"-lost", "DONE", "equal", "private", "same-size", "other-size", "edited-copy",
 		"both-edited", "removed-copy"} {
 		f.writeSourceFile("run/"+name, []byte("old"))
 	}
 	require.NoError(t, os.MkdirAll(f.destinations[0], 0o755))
-	f.startCluster()
+	f.StartCluster()
 	f.copyLocations(0, formatLocation(f.source+s.forwardRoot), formatLocation(f.destinations[0]+s.forwardRoot))
 
 	f.writeSourceFile("run/same-size", []byte("new"))
@@ -180,14 +180,14 @@ func TestSwappedJobsKeepTheOriginals(t *testing.T) {
 		"renamed origin":      swapAfter((*fixture).renameSource),
 		"receipts of c4617ce": swapAfter(func(f *fixture) { f.removeSourceIDs(f.destinations[0]) }),
 		"lost receipts": swapAfter(func(f *fixture) {
-			require.NoError(f.t, os.RemoveAll(f.destinations[0]+"/.hopcopy/receipts"))
+			require.NoError(f.T, os.RemoveAll(f.destinations[0]+"/.hopcopy/receipts"))
 		}),
 		"corrupt receipts": swapAfter(func(f *fixture) {
-			require.NoError(f.t, os.Truncate(f.listReceiptFiles(f.destinations[0])[0], 20))
+			require.NoError(f.T, os.Truncate(f.listReceiptFiles(f.destinations[0])[0], 20))
 		}),
 		"copy restored from its backup": swapAfter(func(f *fixture) {
 			f.copyLocations(0, formatLocation(f.destinations[0]), formatLocation(f.destinations[1]))
-			require.NoError(f.t, os.Remove(f.destinations[0]+"/run/equal"))
+			require.NoError(f.T, os.Remove(f.destinations[0]+"/run/equal"))
 			f.copyLocations(0, formatLocation(f.destinations[1]), formatLocation(f.destinations[0]))
 			f.renameSource()
 		}),
@@ -217,7 +217,7 @@ func TestSwappedJobsFromABucketKeepTheOriginals(t *testing.T) {
 	for _, key := range []string{"equal", "lost", "same-size", "other-size"} {
 		f.writeSourceFile(key, []byte("old"))
 	}
-	f.startCluster()
+	f.StartCluster()
 	f.copyLocations(0, original, copied)
 	f.writeSourceFile("same-size", []byte("new"))
 	f.writeSourceFile("other-size", []byte("newer"))
@@ -326,20 +326,20 @@ func TestContinuedRestoreKeepsOriginalsWrittenDuringItsPause(t *testing.T) {
 	f.writeSamples(30, 1_000_000)
 	f.writeSourceFile("z-large", generateObjects()["large"])
 	f.runCopy(0, "--max-cost", "1")
-	require.NoError(t, os.RemoveAll(f.cli.StateDirectory)) // startCopy expects a cluster without jobs.
+	require.NoError(t, os.RemoveAll(f.CLI.StateDirectory)) // startCopy expects a cluster without jobs.
 	origin := f.source
 	f.source, f.destinations = f.destinations[0], []string{origin}
 	require.NoError(t, os.RemoveAll(origin))
-	f.startCluster()
+	f.StartCluster()
 	process, job := f.startCopy("--max-cost", "1")
-	f.cli.RunCommand(f.ctx, "job", "pause", job.ID)
-	f.waitForJob(process, harness.ExitPaused)
+	f.RunCommand("job", "pause", job.ID)
+	f.WaitForJob(process, harness.ExitPaused)
 	statuses := f.getStatuses(job, 0)
 	for key := range statuses {
 		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(origin, key)), 0o755))
 		f.editCopy(key, "new work")
 	}
-	fetchDocument[harness.Job](f, 1, "job", "resume", job.ID)
+	f.RunJobCommand(1, "job", "resume", job.ID)
 	for key := range statuses {
 		requireContent(t, "new work", origin, key)
 	}

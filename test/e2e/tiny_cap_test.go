@@ -13,7 +13,7 @@ func TestCapBelowTheAccessCheckIsRefusedWithoutTheCheck(t *testing.T) {
 	f.writeSourceKeys("object")
 	f.destinations = []string{"gs://absent/copy"}
 	require.Zero(t, f.runCopy(harness.ExitRefused, "--max-cost", "0.0000001").SpentUSD)
-	result := f.cli.RunCommand(f.ctx, f.buildCopyArguments("--max-cost", "0.005")...)
+	result := f.RunCommand(f.buildCopyArguments("--max-cost", "0.005")...)
 	require.Equal(t, 2, result.ExitCode, "the check finds no bucket: %s", result.Stderr)
 }
 

@@ -64,7 +64,7 @@ func TestDryRunReportsWhatQualifiesForTranscoding(t *testing.T) {
 	arguments := slices.DeleteFunc(f.buildCopyArguments("--max-cost", "1", "--dry-run"), func(argument string) bool {
 		return argument == "--json"
 	})
-	output := f.cli.RunCommand(f.ctx, arguments...).Stdout
+	output := f.RunCommand(arguments...).Stdout
 	require.Regexp(t, `FASTQ +zlib 1 +[678]\d% +0\.[45]\d\nother +none +[123]\d% +1\.00`, output)
 	require.Regexp(t, `Saving +about [34]\d% of the egress`, output)
 }
@@ -77,7 +77,7 @@ func TestCapBelowTheUncompressedCostRentsLargerVMsAndTranscodes(t *testing.T) {
 	f.writeSourceFile("reads.fastq.gz", stored)
 	job := f.runCopy(0, "--max-cost", fmt.Sprint(0.9*byteCostUSD*float64(len(stored))), "--assume-compression")
 	f.requireDone(job)
-	status := fetchDocument[struct {
+	status := harness.RequireDocument[struct {
 		AdmittedPlan struct {
 			VMTypes map[string]string `json:"vm_types"`
 		} `json:"admitted_plan"`
@@ -122,5 +122,5 @@ func TestMisleadingSamplePausesOnlyAJobThatAssumesCompression(t *testing.T) {
 	require.Positive(t, job.Destinations[0].BytesDelivered)
 	f.requireWithinCap(job)
 	require.Greater(t, job.RequiredCostUSD, job.MaxCostUSD)
-	f.requireDone(fetchDocument[harness.Job](f, 0, "job", "resume", job.ID, "--max-cost", "1"))
+	f.requireDone(f.RunJobCommand(0, "job", "resume", job.ID, "--max-cost", "1"))
 }

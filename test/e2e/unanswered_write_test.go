@@ -67,19 +67,19 @@ func TestConsumerOfABucketGetsEachObjectOnce(t *testing.T) {
 			c := &consumer{countByPath: map[string]int{}}
 			c.withholdsReplies.Store(true)
 			destination.SetHandler(c.handleExchange)
-			f.startCluster()
+			f.StartCluster()
 			arguments := []string{"gcp:west=" + f.source, destination.formatLocation("run"), "--deliver-once"}
 			job := f.copyLocations(0, append(arguments, "--detach")...)
-			f.waitUntil("completions are in flight", func() bool { return c.withheldCount.Load() >= 10 })
+			f.WaitUntil("completions are in flight", func() bool { return c.withheldCount.Load() >= 10 })
 			f.killNodes(func(node harness.Node) bool { return node.Region == destination.region })
 			if isCanceled {
-				require.Equal(t, "canceled", fetchDocument[harness.Job](f, 0, "job", "cancel", job.ID).State)
+				require.Equal(t, "canceled", f.RunJobCommand(0, "job", "cancel", job.ID).State)
 			}
 			c.withholdsReplies.Store(false)
 			if isCanceled {
 				job = f.copyLocations(0, arguments...)
 			} else {
-				job = fetchDocument[harness.Job](f, 0, "job", "wait", job.ID)
+				job = f.RunJobCommand(0, "job", "wait", job.ID)
 			}
 			require.EqualValues(t, len(expected), job.Destinations[0].ObjectsVerified)
 			f.requireWithinCap(job)
@@ -97,7 +97,7 @@ func TestJobThatKeepsAnObjectWaitsForItsUnrevokedReplacement(t *testing.T) {
 	destination := f.startProxiedBucket("s3")
 	arguments := []string{"gcp:west=" + f.source, destination.formatLocation("run")}
 	f.writeSourceFile("key", []byte("previous"))
-	f.startCluster()
+	f.StartCluster()
 	f.copyLocations(0, arguments...)
 	var withheld atomic.Pointer[bucketserver.Exchange]
 	destination.SetHandler(func(e *bucketserver.Exchange) {
@@ -106,7 +106,7 @@ func TestJobThatKeepsAnObjectWaitsForItsUnrevokedReplacement(t *testing.T) {
 			e.Status = http.StatusForbidden
 		case isDataWrite(e) && bytes.Equal(e.RequestBody, []byte("next version")):
 			late := *e
-			late.Request = e.Request.Clone(f.ctx)
+			late.Request = e.Request.Clone(f.Ctx)
 			withheld.Store(&late)
 			<-e.Request.Context().Done()
 			e.Status = http.StatusGatewayTimeout
@@ -116,16 +116,16 @@ func TestJobThatKeepsAnObjectWaitsForItsUnrevokedReplacement(t *testing.T) {
 	})
 	f.writeSourceFile("key", []byte("next version"))
 	job := f.copyLocations(0, append(arguments, "--detach")...)
-	f.waitUntil("the replacement is in flight", func() bool { return withheld.Load() != nil })
+	f.WaitUntil("the replacement is in flight", func() bool { return withheld.Load() != nil })
 	f.killNodes(func(node harness.Node) bool { return node.Region == destination.region })
-	require.Equal(t, "canceled", fetchDocument[harness.Job](f, 0, "job", "cancel", job.ID).State)
+	require.Equal(t, "canceled", f.RunJobCommand(0, "job", "cancel", job.ID).State)
 
 	f.writeSourceFile("key", []byte("previous"))
 	arguments = append(arguments, "--retry-for", "1s")
 	require.Contains(t, f.copyLocations(harness.ExitPaused, arguments...).Reason, `could replace or delete "key" until`)
 	withheld.Load().ForwardRequest()
 	destination.requireObjects("run", map[string][]byte{"key": []byte("next version")})
-	versions, err := destination.direct.ListVersions(f.ctx)
+	versions, err := destination.direct.ListVersions(f.Ctx)
 	require.NoError(t, err)
 	for name := range versions {
 		if strings.Contains(name, "/.hopcopy/unrevoked/") { // Its expiry has the same effect.

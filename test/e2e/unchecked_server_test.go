@@ -25,11 +25,11 @@ func TestDeliverOnceJobOfTheAPIPausesAtAServerThatIgnoresAPrecondition(t *testin
 	var submitted struct{ ID string }
 	response := caller.requireStatus(http.StatusOK, jobServicePath+"SubmitJob", request)
 	require.NoError(t, json.Unmarshal([]byte(response), &submitted))
-	job := fetchDocument[harness.Job](f, harness.ExitPaused, "job", "wait", submitted.ID)
+	job := f.RunJobCommand(harness.ExitPaused, "job", "wait", submitted.ID)
 	require.Contains(t, job.Reason, "ignores If-Match on PUT")
-	_, _, err := b.direct.OpenObject(f.ctx, "copy/object")
+	_, _, err := b.direct.OpenObject(f.Ctx, "copy/object")
 	require.True(t, bucketserver.IsObjectAbsent(err), err)
-	require.Equal(t, "canceled", fetchDocument[harness.Job](f, 0, "job", "cancel", submitted.ID).State)
+	require.Equal(t, "canceled", f.RunJobCommand(0, "job", "cancel", submitted.ID).State)
 }
 
 func TestServerThatIgnoresPreconditionsGetsAWarningOrARefusal(t *testing.T) {
@@ -43,11 +43,11 @@ func TestServerThatIgnoresPreconditionsGetsAWarningOrARefusal(t *testing.T) {
 	f.writeSourceFile("key", []byte("content"))
 	arguments := []string{"cp", sourceRegion + "=" + f.source, b.formatLocation("copy"), "--max-cost", "1"}
 	for _, flag := range []string{"--existing=skip", "--existing=fail", "--deliver-once"} {
-		result := f.cli.RunCommand(f.ctx, append(arguments, flag)...)
+		result := f.RunCommand(append(arguments, flag)...)
 		require.Equal(t, 2, result.ExitCode, flag)
 		require.Contains(t, result.Stdout+result.Stderr, "the server ignores", flag)
 	}
-	warnings := fetchDocument[struct{ Warnings []string }](f, 0, append(arguments, "--json")...).Warnings
+	warnings := harness.RequireDocument[struct{ Warnings []string }](f, 0, append(arguments, "--json")...).Warnings
 	require.Contains(t, fmt.Sprint(warnings), "each key is read just before its write")
 	b.requireObjects("copy", map[string][]byte{"key": []byte("content")})
 }

@@ -10,12 +10,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/test/bucketserver"
+	"github.com/hopcopy/hopcopy/test/harness"
 )
 
 func TestCopyThatCannotBeDeletedIsKeptAndNamed(t *testing.T) {
 	f := newFixture(t)
 	b := f.startProxiedBucket("az")
-	f.startCluster()
+	f.StartCluster()
 	arguments := []string{sourceRegion + "=" + f.source, b.formatLocation("copy"), "--delete"}
 	f.writeSourceKeys("held", "snapshot", "plain", "stays")
 	f.copyLocations(0, arguments...)
@@ -35,7 +36,7 @@ func TestCopyThatCannotBeDeletedIsKeptAndNamed(t *testing.T) {
 		}
 	})
 	job := f.copyLocations(0, arguments...)
-	warnings := fetchDocument[struct{ Warnings []string }](f, 0, "job", "status", "--json", job.ID).Warnings
+	warnings := harness.RequireDocument[struct{ Warnings []string }](f, 0, "job", "status", "--json", job.ID).Warnings
 	require.Equal(t, map[string]string{
 		"held": "removed_at_source", "snapshot": "removed_at_source", "plain": "deleted", "stays": "unchanged",
 		"new": "copied",
@@ -46,7 +47,7 @@ func TestCopyThatCannotBeDeletedIsKeptAndNamed(t *testing.T) {
 func TestRetryOfARefusedDeletionDoesNotRepublishTheSentinel(t *testing.T) {
 	f := newFixture(t)
 	b := f.startProxiedBucket("az")
-	f.startCluster()
+	f.StartCluster()
 	arguments := []string{sourceRegion + "=" + f.source, b.formatLocation("copy"), "--delete", "--publish-last", "DONE"}
 	f.writeSourceKeys("run/DONE", "run/held")
 	f.copyLocations(0, arguments...)

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/test/bucketserver"
-	"github.com/hopcopy/hopcopy/test/harness"
 )
 
 func TestJobThatCannotSeeAnEnclosingJobKeepsItsObjectsAndLosesNone(t *testing.T) {
@@ -31,9 +30,9 @@ func TestJobThatCannotSeeAnEnclosingJobKeepsItsObjectsAndLosesNone(t *testing.T)
 			isPublished.Store(true)
 		}
 	})
-	outer.startCluster()
+	outer.StartCluster()
 	job := outer.copyLocations(0, "gcp:west="+outer.source, destination.formatLocation("run"), "--detach")
-	outer.waitUntil("the outer job writes", func() bool { return isPublished.Load() && isWithheld.Load() })
+	outer.WaitUntil("the outer job writes", func() bool { return isPublished.Load() && isWithheld.Load() })
 
 	restricted := destination.StartProxy(t)
 	restricted.SetHandler(func(e *bucketserver.Exchange) {
@@ -43,8 +42,8 @@ func TestJobThatCannotSeeAnEnclosingJobKeepsItsObjectsAndLosesNone(t *testing.T)
 		}
 	})
 	inner := *outer
-	inner.source, inner.cli.StateDirectory = t.TempDir(), t.TempDir()
-	inner.cli.Environment = restricted.ListEnvironment()
+	inner.source, inner.CLI.StateDirectory = t.TempDir(), t.TempDir()
+	inner.CLI.Environment = restricted.ListEnvironment()
 	inner.writeSourceFile("first", []byte("inner"))
 	inner.writeSourceFile("second", []byte("inner"))
 	innerJob := inner.copyLocations(1, "gcp:west="+inner.source, destination.formatLocation("run/sub"))
@@ -52,6 +51,6 @@ func TestJobThatCannotSeeAnEnclosingJobKeepsItsObjectsAndLosesNone(t *testing.T)
 	require.Contains(t, innerJob.Reason, `"first"`)
 
 	release()
-	require.Contains(t, fetchDocument[harness.Job](outer, 1, "job", "wait", job.ID).Reason, `"sub/second"`)
+	require.Contains(t, outer.RunJobCommand(1, "job", "wait", job.ID).Reason, `"sub/second"`)
 	destination.requireObjects("run/sub", map[string][]byte{"first": []byte("outer"), "second": []byte("inner")})
 }

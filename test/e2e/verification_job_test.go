@@ -13,20 +13,20 @@ import (
 
 // requireSameVerification runs verify as a job and then locally, and returns the ID of the job.
 func (f *fixture) requireSameVerification(expectedExitCode int, location string, flags ...string) (jobID string) {
-	f.t.Helper()
+	f.T.Helper()
 	arguments := append([]string{"verify", location}, flags...)
-	byJob := fetchDocument[map[string]any](f, expectedExitCode, append(arguments, "--max-cost", "1")...)
+	byJob := harness.RequireDocument[map[string]any](f, expectedExitCode, append(arguments, "--max-cost", "1")...)
 	job := byJob["job"].(map[string]any)
 	delete(byJob, "job")
-	require.Equal(f.t, fetchDocument[map[string]any](f, expectedExitCode, arguments...), byJob)
-	require.Equal(f.t, []string{"done", "failed"}[expectedExitCode], job["state"])
-	require.Positive(f.t, job["spent_usd"])
+	require.Equal(f.T, harness.RequireDocument[map[string]any](f, expectedExitCode, arguments...), byJob)
+	require.Equal(f.T, []string{"done", "failed"}[expectedExitCode], job["state"])
+	require.Positive(f.T, job["spent_usd"])
 	return job["id"].(string)
 }
 
 func TestVerificationJobHasTheFindingsOfALocalVerification(t *testing.T) {
 	f := newFixture(t)
-	f.startCluster()
+	f.StartCluster()
 	root := f.destinations[0]
 	location := f.formatRootPair("")[1]
 	f.writeSourceKeys("edited", "kept", "lost", "removed", "run/lost")
@@ -42,8 +42,8 @@ func TestVerificationJobHasTheFindingsOfALocalVerification(t *testing.T) {
 	f.removeMatches(root, ".hopcopy/deliveries/"+jobID+"/0*")
 	f.requireSameVerification(1, location, "--sizes-only")
 	verificationID := f.requireSameVerification(1, location)
-	local := f.cli.RunCommand(f.ctx, "verify", location)
-	require.Equal(t, local.Stdout, f.cli.RunCommand(f.ctx, "job", "report", verificationID).Stdout)
+	local := f.RunCommand("verify", location)
+	require.Equal(t, local.Stdout, f.RunCommand("job", "report", verificationID).Stdout)
 	require.Contains(t, local.Stdout, "corrupt_metadata")
 	f.readOutput(0, "job", "report", verificationID, "--format", "bill")
 	f.readOutput(2, "job", "report", verificationID, "--format", "csv")
@@ -66,7 +66,7 @@ func TestVerificationJobReadsBuckets(t *testing.T) {
 
 func TestVerificationJobRejectsBadInputAndACapThatIsTooLow(t *testing.T) {
 	f := newFixture(t)
-	f.startCluster()
+	f.StartCluster()
 	f.writeSourceKeys("key")
 	f.copyLocations(0, f.formatRootPair("")...)
 	location := f.formatRootPair("")[1]
@@ -75,6 +75,6 @@ func TestVerificationJobRejectsBadInputAndACapThatIsTooLow(t *testing.T) {
 	f.readOutput(2, "verify", location, "--detach")
 	f.readOutput(1, "verify", location+"/absent", "--max-cost", "1")
 	require.NoDirExists(t, filepath.Join(f.destinations[0], "absent"))
-	refused := fetchDocument[harness.Job](f, 3, "verify", location, "--max-cost", "0.0000001")
+	refused := f.RunJobCommand(3, "verify", location, "--max-cost", "0.0000001")
 	require.Zero(t, refused.SpentUSD)
 }

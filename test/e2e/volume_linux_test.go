@@ -24,40 +24,40 @@ type volume struct {
 }
 
 func (f *fixture) runProgram(name string, arguments ...string) {
-	f.t.Helper()
-	output, err := exec.CommandContext(f.ctx, name, arguments...).CombinedOutput()
-	require.NoError(f.t, err, "%s", output)
+	f.T.Helper()
+	output, err := exec.CommandContext(f.Ctx, name, arguments...).CombinedOutput()
+	require.NoError(f.T, err, "%s", output)
 }
 
 // mountVolume makes a directory on a new volume the only destination.
 func (f *fixture) mountVolume() volume {
-	harness.SkipWithoutPrograms(f.t, "mkfs.ext4")
-	v := volume{fixture: f, poolDirectory: f.t.TempDir(), mountPoint: f.t.TempDir()}
+	harness.SkipWithoutPrograms(f.T, "mkfs.ext4")
+	v := volume{fixture: f, poolDirectory: f.T.TempDir(), mountPoint: f.T.TempDir()}
 	v.imagePath = filepath.Join(v.poolDirectory, "image")
-	require.NoError(f.t, unix.Mount("tmpfs", v.poolDirectory, "tmpfs", 0, ""))
-	f.t.Cleanup(func() { require.NoError(f.t, unix.Unmount(v.poolDirectory, unix.MNT_DETACH)) })
+	require.NoError(f.T, unix.Mount("tmpfs", v.poolDirectory, "tmpfs", 0, ""))
+	f.T.Cleanup(func() { require.NoError(f.T, unix.Unmount(v.poolDirectory, unix.MNT_DETACH)) })
 	f.runProgram("mkfs.ext4", "-q", "-b", "4096", "-N", "4096", "-J", "size=4",
 		"-E", "packed_meta_blocks=1,lazy_itable_init=0", v.imagePath, fmt.Sprint(int64(volumeBytes/units.KiB), "k"))
 	// The journal and the inodes are at the start of the image, so a full pool fails only writes of other blocks.
 	f.runProgram("fallocate", "--length=16M", v.imagePath)
 	if output, err := exec.Command("mount", "-o", "loop", v.imagePath, v.mountPoint).CombinedOutput(); err != nil {
-		f.t.Skipf("cannot mount a loop device: %v: %s", err, output)
+		f.T.Skipf("cannot mount a loop device: %v: %s", err, output)
 	}
-	f.t.Cleanup(func() { require.NoError(f.t, unix.Unmount(v.mountPoint, unix.MNT_DETACH)) })
+	f.T.Cleanup(func() { require.NoError(f.T, unix.Unmount(v.mountPoint, unix.MNT_DETACH)) })
 	f.destinations = []string{filepath.Join(v.mountPoint, "copy")}
 	return v
 }
 
 func (v volume) resizePool(size units.Bytes) {
-	require.NoError(v.t, unix.Mount("tmpfs", v.poolDirectory, "tmpfs", unix.MS_REMOUNT, fmt.Sprint("size=", int64(size))))
+	require.NoError(v.T, unix.Mount("tmpfs", v.poolDirectory, "tmpfs", unix.MS_REMOUNT, fmt.Sprint("size=", int64(size))))
 }
 
 // cutPower kills the cluster, and continues with only the bytes that have reached the block device.
 func (v volume) cutPower() {
-	require.NoError(v.t, v.cli.KillCluster(v.ctx))
+	require.NoError(v.T, v.CLI.KillCluster(v.Ctx))
 	v.runProgram("cp", v.imagePath, v.imagePath+"-crashed")
-	require.NoError(v.t, unix.Unmount(v.mountPoint, unix.MNT_DETACH))
-	require.NoError(v.t, os.Rename(v.imagePath+"-crashed", v.imagePath))
+	require.NoError(v.T, unix.Unmount(v.mountPoint, unix.MNT_DETACH))
+	require.NoError(v.T, os.Rename(v.imagePath+"-crashed", v.imagePath))
 	v.runProgram("mount", "-o", "loop", v.imagePath, v.mountPoint)
 }
 
@@ -65,7 +65,7 @@ func (v volume) cutPower() {
 func (v volume) rebootIfReadOnly() (wasRebooted bool) {
 	_, err := os.MkdirTemp(v.mountPoint, "probe")
 	if err != nil {
-		require.ErrorIs(v.t, err, unix.EROFS)
+		require.ErrorIs(v.T, err, unix.EROFS)
 		v.cutPower()
 	}
 	return err != nil

@@ -11,7 +11,7 @@ import (
 func TestCommandReportsThatItWaitsForTheStartLock(t *testing.T) {
 	f := newFixture(t)
 	lock := f.acquireLock("start")
-	command := exec.CommandContext(f.ctx, f.cli.Binary, "job", "list", "--state-dir", f.cli.StateDirectory)
+	command := exec.CommandContext(f.Ctx, f.CLI.Binary, "job", "list", "--state-dir", f.CLI.StateDirectory)
 	stderr, err := command.StderrPipe()
 	require.NoError(t, err)
 	require.NoError(t, command.Start())
@@ -25,7 +25,7 @@ func TestCommandReportsThatItWaitsForTheStartLock(t *testing.T) {
 func TestSourceThatIsAnUnfinishedCopyCausesAWarning(t *testing.T) {
 	f := newFixture(t)
 	f.writeSourceFile(".hopcopy/owner.json", []byte(`{"format_version": 1, "job_id": "job-1"}`))
-	result := f.cli.RunCommand(f.ctx, f.buildCopyArguments("--max-cost", "1")...)
+	result := f.RunCommand(f.buildCopyArguments("--max-cost", "1")...)
 	require.Zero(t, result.ExitCode, result.Stderr)
 	require.Contains(t, result.Stderr, "destination of an unfinished job")
 }

@@ -16,25 +16,25 @@ const watchFlagLines = "publish_last = [\"done\"]\nwatch = \"200ms\""
 
 // waitForRun waits until the partners of mask have the sentinel of run, and the cluster has no active job.
 func (f *fixture) waitForRun(run string, destinationIndexes ...int) (jobs []harness.Job) {
-	f.t.Helper()
-	f.waitUntil(run+" is delivered", func() bool {
+	f.T.Helper()
+	f.WaitUntil(run+" is delivered", func() bool {
 		for _, index := range destinationIndexes {
 			if _, err := os.Stat(filepath.Join(f.destinations[index], run, "done")); err != nil {
 				return false
 			}
 		}
-		jobs = fetchDocument[harness.JobList](f, 0, "job", "list").Jobs
+		jobs = f.ListJobs()
 		return !slices.ContainsFunc(jobs, func(job harness.Job) bool { return !job.HasStopped() })
 	})
 	return jobs
 }
 
 func (f *fixture) stopWatch(watch *harness.Process) harness.Result {
-	f.t.Helper()
-	require.NoError(f.t, watch.Process.Signal(syscall.SIGTERM))
+	f.T.Helper()
+	require.NoError(f.T, watch.Process.Signal(syscall.SIGTERM))
 	result := watch.WaitForResult()
-	require.Zero(f.t, result.ExitCode, result.Stderr)
-	f.t.Log(result.Stderr)
+	require.Zero(f.T, result.ExitCode, result.Stderr)
+	f.T.Log(result.Stderr)
 	return result
 }
 
@@ -45,7 +45,7 @@ func TestWatchNeedsABudgetAndASentinel(t *testing.T) {
 		`watch = "1m"`:                     "need --publish-last",
 		watchFlagLines + "\ndetach = true": "cannot be combined with --detach",
 	} {
-		result := f.cli.RunCommand(f.ctx, "cp", "--delivery", f.writeDeliveryFile(flagLines, `["+ **"]`))
+		result := f.RunCommand("cp", "--delivery", f.writeDeliveryFile(flagLines, `["+ **"]`))
 		require.Equal(t, 2, result.ExitCode)
 		require.Contains(t, result.Stderr, expected)
 	}
@@ -53,10 +53,10 @@ func TestWatchNeedsABudgetAndASentinel(t *testing.T) {
 
 func TestRestartedWatchNeitherMissesNorRepeatsARun(t *testing.T) {
 	f := newFixture(t)
-	f.cli.Environment = []string{"HOPCOPY_MONTHLY_BUDGET=0.5"} // It is below the cap of one job.
+	f.CLI.Environment = []string{"HOPCOPY_MONTHLY_BUDGET=0.5"} // It is below the cap of one job.
 	f.writeSourceKeys("2027/a/S1/reads", "2027/a/S2/reads", "2027/a/done", "b/S1/reads")
 	path := f.writeDeliveryFile(watchFlagLines, `["+ S1/", "+ done", "- **"]`)
-	watch := f.cli.StartCommand(f.ctx, "cp", "--delivery", path)
+	watch := f.StartCommand("cp", "--delivery", path)
 	require.Len(t, f.waitForRun("2027/a", 0, 1), 1)
 	require.NoDirExists(t, filepath.Join(f.destinations[0], "b"))
 	require.NoDirExists(t, filepath.Join(f.destinations[1], "2027/a/S2"))
@@ -66,12 +66,12 @@ func TestRestartedWatchNeitherMissesNorRepeatsARun(t *testing.T) {
 	// The partner empties its inbox, so only the sender knows of the delivery.
 	require.NoError(t, os.RemoveAll(filepath.Join(f.destinations[0], "2027")))
 	f.writeSourceKeys("b/done")
-	watch = f.cli.StartCommand(f.ctx, "cp", "--delivery", path)
+	watch = f.StartCommand("cp", "--delivery", path)
 	require.Len(t, f.waitForRun("b", 0, 1), 2)
 	f.stopWatch(watch)
 
-	watch = f.cli.StartCommand(f.ctx, "cp", "--delivery", f.writeDeliveryFile(watchFlagLines, `["+ **"]`))
-	f.waitUntil("the wider filter applies to the earlier run", func() bool {
+	watch = f.StartCommand("cp", "--delivery", f.writeDeliveryFile(watchFlagLines, `["+ **"]`))
+	f.WaitUntil("the wider filter applies to the earlier run", func() bool {
 		_, err := os.Stat(filepath.Join(f.destinations[1], "2027/a/S2/reads"))
 		return err == nil
 	})
@@ -85,9 +85,9 @@ func TestRestartedWatchNeitherMissesNorRepeatsARun(t *testing.T) {
 
 func TestWatchExitsAfterAnEditOfItsFile(t *testing.T) {
 	f := newFixture(t)
-	f.startCluster("--monthly-budget", "5")
+	f.StartCluster("--monthly-budget", "5")
 	f.writeSourceKeys("a/S1/reads", "a/done", "b/S1/reads")
-	watch := f.cli.StartCommand(f.ctx, "cp", "--delivery", f.writeDeliveryFile(watchFlagLines, `["+ **"]`))
+	watch := f.StartCommand("cp", "--delivery", f.writeDeliveryFile(watchFlagLines, `["+ **"]`))
 	f.waitForRun("a", 0, 1)
 	f.writeDeliveryFile(watchFlagLines, `["- S1/", "+ **"]`)
 	f.writeSourceKeys("b/done")
@@ -99,12 +99,12 @@ func TestWatchExitsAfterAnEditOfItsFile(t *testing.T) {
 
 func TestFailingRunHoldsUpNoOtherRunOrPartner(t *testing.T) {
 	f := newFixture(t)
-	f.startCluster("--monthly-budget", "5")
+	f.StartCluster("--monthly-budget", "5")
 	f.writeSourceKeys("a/reads", "a/done", "b/reads", "b/done")
 	foreignPath := filepath.Join(f.destinations[1], "a/reads")
 	require.NoError(t, os.MkdirAll(filepath.Dir(foreignPath), 0o755))
 	require.NoError(t, os.WriteFile(foreignPath, []byte("the partner's own file"), 0o644))
-	watch := f.cli.StartCommand(f.ctx, "cp", "--delivery", f.writeDeliveryFile(watchFlagLines, `["+ **"]`))
+	watch := f.StartCommand("cp", "--delivery", f.writeDeliveryFile(watchFlagLines, `["+ **"]`))
 	f.waitForRun("b", 0, 1)
 	f.waitForRun("a", 0)
 	require.NoFileExists(t, filepath.Join(f.destinations[1], "a/done"))
@@ -116,6 +116,6 @@ func TestFailingRunHoldsUpNoOtherRunOrPartner(t *testing.T) {
 		f.stopWatch(watch).Stderr,
 	)
 	for _, destination := range f.destinations {
-		require.Zero(t, f.cli.RunCommand(f.ctx, "verify", destination).ExitCode, destination)
+		require.Zero(t, f.RunCommand("verify", destination).ExitCode, destination)
 	}
 }

@@ -33,9 +33,9 @@ func (f *fixture) copyWithPrivateDirectory(failingKey string, size units.Bytes, 
 	f.writeSourceFile(failingKey, make([]byte, size))
 	job := f.runCopy(1, append(flags, "--max-cost", "1", "--publish-last", "DONE",
 		"--destination-filter", "2="+f.writeList("- private/\n"))...)
-	require.EqualValues(f.t, 1, job.ObjectsFailed)
-	require.NoFileExists(f.t, filepath.Join(f.destinations[0], "run/DONE"))
-	require.NoFileExists(f.t, filepath.Join(f.destinations[0], filepath.Dir(failingKey), "DONE"))
+	require.EqualValues(f.T, 1, job.ObjectsFailed)
+	require.NoFileExists(f.T, filepath.Join(f.destinations[0], "run/DONE"))
+	require.NoFileExists(f.T, filepath.Join(f.destinations[0], filepath.Dir(failingKey), "DONE"))
 }
 
 func TestFailureAtOneDestinationWithholdsNoSentinelAtAnother(t *testing.T) {

@@ -12,22 +12,21 @@ import (
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/localcloud"
-	"github.com/hopcopy/hopcopy/test/harness"
 )
 
 func TestDestinationInsideTheStateDirectoryIsRejected(t *testing.T) {
 	f := newFixture(t)
 	f.writeSourceKeys("a")
-	f.startCluster()
+	f.StartCluster()
 	f.requireCopyError("is inside the state directory",
-		sourceRegion+"="+f.source, destinationRegions[0]+"="+filepath.Join(f.cli.StateDirectory, "copy"))
+		sourceRegion+"="+f.source, destinationRegions[0]+"="+filepath.Join(f.CLI.StateDirectory, "copy"))
 }
 
 func TestNoSelectionOrLinkReadsTheWorkFiles(t *testing.T) {
 	f := newFixture(t)
 	f.destinations = f.destinations[:1]
 	f.writeSourceKeys("a.segment")
-	f.startCluster("--work-store", filepath.Join(f.source, "work"))
+	f.StartCluster("--work-store", filepath.Join(f.source, "work"))
 	first := f.runCopy(0, "--max-cost", "1", "--exclude", "work/")
 	limitRecords, err := filepath.Glob(filepath.Join(f.source, "work/.hopcopy/marks", first.ID, "*"))
 	require.NoError(t, err)
@@ -47,17 +46,17 @@ func TestNoSelectionOrLinkReadsTheWorkFiles(t *testing.T) {
 func TestLocationThatLinksIntoTheWorkStoreFails(t *testing.T) {
 	f := newFixture(t)
 	f.writeSourceKeys("a")
-	f.startCluster()
+	f.StartCluster()
 	f.runCopy(0, "--max-cost", "1")
-	session, err := localcloud.Cluster{Directory: f.cli.StateDirectory}.
+	session, err := localcloud.Cluster{Directory: f.CLI.StateDirectory}.
 		OpenSession(localcloud.Options{}, localcloud.PurposeInspect)
 	require.NoError(t, err)
 	defer session.Close()
 	link := filepath.Join(t.TempDir(), "link")
-	require.NoError(t, os.Symlink(filepath.Join(f.cli.StateDirectory, "work/.hopcopy/marks"), link))
+	require.NoError(t, os.Symlink(filepath.Join(f.CLI.StateDirectory, "work/.hopcopy/marks"), link))
 
 	for _, urls := range [][2]string{{f.source, link}, {link, filepath.Join(t.TempDir(), "copy")}} {
-		response, err := session.SubmitJob(f.ctx, connect.NewRequest(&hopcopyv1.SubmitJobRequest{
+		response, err := session.SubmitJob(f.Ctx, connect.NewRequest(&hopcopyv1.SubmitJobRequest{
 			Spec: &hopcopyv1.JobSpec{
 				Source:             &hopcopyv1.Location{Region: sourceRegion, Url: urls[0]},
 				Destinations:       []*hopcopyv1.Location{{Region: destinationRegions[0], Url: urls[1]}},
@@ -65,7 +64,7 @@ func TestLocationThatLinksIntoTheWorkStoreFails(t *testing.T) {
 			},
 		}))
 		require.NoError(t, err)
-		require.Contains(t, fetchDocument[harness.Job](f, 1, "job", "wait", response.Msg.GetId()).Reason, "work store")
+		require.Contains(t, f.RunJobCommand(1, "job", "wait", response.Msg.GetId()).Reason, "work store")
 	}
 	require.NoFileExists(t, filepath.Join(link, "a"))
 }
@@ -74,7 +73,7 @@ func TestWorkStoreInsideASourceBucketMustBeExcluded(t *testing.T) {
 	f := newFixture(t)
 	b := f.startProxiedBucket("s3")
 	b.putObjects(map[string][]byte{"a.segment": {1}})
-	f.startCluster("--work-store", "s3://data/run/work")
+	f.StartCluster("--work-store", "s3://data/run/work")
 	arguments := []string{
 		"cp",
 		"--max-cost",
@@ -83,7 +82,7 @@ func TestWorkStoreInsideASourceBucketMustBeExcluded(t *testing.T) {
 		destinationRegions[0] + "=" + f.destinations[0],
 	}
 	for _, flags := range [][]string{{"--include", "*.segment"}, {"--files-from", f.writeList("a.segment\n")}} {
-		require.Contains(t, f.cli.RunCommand(f.ctx, append(arguments, flags...)...).Stderr, "is inside the source", flags)
-		fetchDocument[harness.Job](f, 0, slices.Concat(arguments, []string{"--exclude", "/work/"}, flags)...)
+		require.Contains(t, f.RunCommand(append(arguments, flags...)...).Stderr, "is inside the source", flags)
+		f.RunJobCommand(0, slices.Concat(arguments, []string{"--exclude", "/work/"}, flags)...)
 	}
 }

@@ -12,9 +12,9 @@ import (
 // denyMetadataWrites creates a read-only directory below the metadata directory of the second destination.
 func (f *fixture) denyMetadataWrites(name string) (allowWrites func()) {
 	path := filepath.Join(f.destinations[1], ".hopcopy", name)
-	require.NoError(f.t, os.MkdirAll(path, 0o755))
-	require.NoError(f.t, os.Chmod(path, 0o555))
-	return func() { require.NoError(f.t, os.Chmod(path, 0o755)) }
+	require.NoError(f.T, os.MkdirAll(path, 0o755))
+	require.NoError(f.T, os.Chmod(path, 0o555))
+	return func() { require.NoError(f.T, os.Chmod(path, 0o755)) }
 }
 
 func TestSegmentWithoutItsReceiptsIsNotDone(t *testing.T) {

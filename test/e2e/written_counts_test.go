@@ -27,7 +27,8 @@ func TestFailedObjectsCountNeitherAsReusedNorAsNew(t *testing.T) {
 		f.writeSourceFile(key, content)
 	}
 	require.NoError(t, os.MkdirAll(filepath.Join(f.destinations[0], "c", "notes"), 0o755))
-	job := fetchDocument[struct{ Destinations []writtenCounts }](f, 1, f.buildCopyArguments("--max-cost", "1")...)
+	job := harness.RequireDocument[struct{ Destinations []writtenCounts }](f, 1, f.buildCopyArguments("--max-cost",
+		"1")...)
 	expected := []writtenCounts{{Reused: 1, Replaced: 1, New: 2}, {Reused: 2, Replaced: 1, New: 3}}
 	require.Equal(t, expected, job.Destinations)
 }
@@ -41,10 +42,10 @@ func TestCountsOfReplacedAndReusedObjectsSurviveAnotherListing(t *testing.T) {
 	content := generateBytes(2 << 20)
 	f.writeSourceFile("a", content)
 	f.writeSourceFile("b", content)
-	f.startCluster()
+	f.StartCluster()
 	process, started := f.startCopy("--max-cost", "1", "--existing", "replace")
-	f.cli.RunCommand(f.ctx, "job", "pause", started.ID)
-	f.waitForJob(process, harness.ExitPaused)
-	job := fetchDocument[struct{ Destinations []writtenCounts }](f, 0, "job", "resume", started.ID)
+	f.RunCommand("job", "pause", started.ID)
+	f.WaitForJob(process, harness.ExitPaused)
+	job := harness.RequireDocument[struct{ Destinations []writtenCounts }](f, 0, "job", "resume", started.ID)
 	require.Equal(t, []writtenCounts{{Reused: 1, Replaced: 1, New: 32}}, job.Destinations)
 }

@@ -33,8 +33,8 @@ func TestInjectedViolationsAreDetected(t *testing.T) {
 	client, err := b.newAPIClient()
 	require.NoError(t, err)
 	damageTime := b.getTime()
-	waitUntil(b.ctx, func() bool {
-		b.sampleJob(b.ctx, client, b.coordinatorIDs[0])
+	waitUntil(b.Ctx, func() bool {
+		b.sampleJob(b.Ctx, client, b.coordinatorIDs[0])
 		return b.getLastReply().Start > damageTime
 	})
 	b.scanDestinations()
@@ -48,7 +48,7 @@ func TestInjectedViolationsAreDetected(t *testing.T) {
 // raisePrices makes the provider bill 1,000 times the VM price.
 func (f *activeFault) raisePrices() {
 	f.markStart("prices")
-	f.replaceFile(filepath.Join(f.cli.StateDirectory, "profile", "regions.csv"), func(content []byte) []byte {
+	f.replaceFile(filepath.Join(f.CLI.StateDirectory, "profile", "regions.csv"), func(content []byte) []byte {
 		return bytes.ReplaceAll(content, []byte(",0.005,"), []byte(",5,"))
 	})
 	f.killNodes(emulatorID)
@@ -59,17 +59,17 @@ func (f *activeFault) raisePrices() {
 func (b *testbed) damageVerifiedObjects() {
 	keys := slices.Sorted(maps.Keys(b.record.Source))
 	root := b.scanners[0].root
-	require.NoError(b.t, os.Truncate(filepath.Join(root, keys[0]), 1))
-	require.NoError(b.t, os.Remove(filepath.Join(root, keys[1])))
+	require.NoError(b.T, os.Truncate(filepath.Join(root, keys[0]), 1))
+	require.NoError(b.T, os.Remove(filepath.Join(root, keys[1])))
 	b.replaceFile(filepath.Join(root, keys[2]), bytes.Clone)
 }
 
 func (b *testbed) replaceFile(path string, convert func([]byte) []byte) {
-	temporaryPath := filepath.Join(b.root, "replacement")
+	temporaryPath := filepath.Join(b.Root, "replacement")
 	content, err := os.ReadFile(path)
-	assert.NoError(b.t, err)
-	assert.NoError(b.t, os.WriteFile(temporaryPath, convert(content), 0o644))
-	assert.NoError(b.t, os.Rename(temporaryPath, path))
+	assert.NoError(b.T, err)
+	assert.NoError(b.T, os.WriteFile(temporaryPath, convert(content), 0o644))
+	assert.NoError(b.T, os.Rename(temporaryPath, path))
 }
 
 // TestAlteredRecordIsRejected covers the rules that cannot be broken from outside the product.

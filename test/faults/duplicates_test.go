@@ -47,8 +47,8 @@ func (b *testbed) fillRemovedFiles() {
 
 func (b *testbed) copySourceFile(key, newKey string) {
 	content, err := os.ReadFile(filepath.Join(b.getSourcePath(), key))
-	require.NoError(b.t, err)
+	require.NoError(b.T, err)
 	newPath := filepath.Join(b.getSourcePath(), newKey)
-	require.NoError(b.t, os.MkdirAll(filepath.Dir(newPath), 0o755))
-	require.NoError(b.t, os.WriteFile(newPath, content, 0o644))
+	require.NoError(b.T, os.MkdirAll(filepath.Dir(newPath), 0o755))
+	require.NoError(b.T, os.WriteFile(newPath, content, 0o644))
 }

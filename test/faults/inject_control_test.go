@@ -56,7 +56,7 @@ func (f *activeFault) freezeCoordinator() { f.freezeNodes(f.chooseCoordinator())
 // freezeEmulator may also freeze the other nodes.
 // A gateway can then wake after its lease, because no provider has ended it.
 func (f *activeFault) freezeEmulator() {
-	gatewayIDs := f.cli.ListGatewayIDs()
+	gatewayIDs := f.CLI.ListGatewayIDs()
 	f.freezeNodes(append(chooseElement(f.random, nil, gatewayIDs, slices.Concat(gatewayIDs, f.coordinatorIDs)),
 		emulatorID)...)
 }
@@ -95,9 +95,9 @@ func (f *activeFault) replaceDisks(ids []string, restore func(path string) error
 	}
 	f.killNodes(ids...)
 	for _, id := range ids {
-		path := filepath.Join(f.cli.StateDirectory, id)
-		assert.NoError(f.t, os.RemoveAll(path))
-		assert.NoError(f.t, restore(path))
+		path := filepath.Join(f.CLI.StateDirectory, id)
+		assert.NoError(f.T, os.RemoveAll(path))
+		assert.NoError(f.T, restore(path))
 	}
 	f.startNodes()
 }
@@ -110,12 +110,12 @@ func (f *activeFault) rollBackDisk() {
 	ids := f.chooseDisks()
 	f.signalNodes(syscall.SIGSTOP, ids...)
 	for _, id := range ids {
-		path := filepath.Join(f.cli.StateDirectory, id)
+		path := filepath.Join(f.CLI.StateDirectory, id)
 		output, err := exec.Command("cp", "-a", "--sparse=always", path, path+suffix).CombinedOutput()
-		assert.NoError(f.t, err, string(output))
+		assert.NoError(f.T, err, string(output))
 	}
 	f.signalNodes(syscall.SIGCONT, ids...)
-	sleepContext(f.ctx, f.Duration/4)
+	sleepContext(f.Ctx, f.Duration/4)
 	f.replaceDisks(ids, func(path string) error { return os.Rename(path+suffix, path) })
 }
 
@@ -143,14 +143,14 @@ func (f *activeFault) loseQuorum() {
 // If that exceeds launchTimeout, it waits until all leases have expired.
 func (f *activeFault) observeMinority() {
 	period := minorityPeriod{interval: interval{Start: f.getTime()}}
-	sleepContext(f.ctx, min(f.Duration, launchTimeout))
+	sleepContext(f.Ctx, min(f.Duration, launchTimeout))
 	if f.Duration > launchTimeout {
-		sleepContext(f.ctx, f.schedule.MaxBootTime) // A VM that the last leader started has no process until it boots.
-		ctx, cancel := context.WithTimeout(f.ctx, maxLeaseDuration+exitTimeout)
+		sleepContext(f.Ctx, f.schedule.MaxBootTime) // A VM that the last leader started has no process until it boots.
+		ctx, cancel := context.WithTimeout(f.Ctx, maxLeaseDuration+exitTimeout)
 		defer cancel()
-		knownIDs := f.cli.ListGatewayIDs()
+		knownIDs := f.CLI.ListGatewayIDs()
 		waitUntil(ctx, func() bool {
-			period.SurvivingGateways = f.cli.ListGatewayIDs()
+			period.SurvivingGateways = f.CLI.ListGatewayIDs()
 			for _, id := range period.SurvivingGateways {
 				if !slices.Contains(knownIDs, id) {
 					knownIDs = append(knownIDs, id)
@@ -168,9 +168,9 @@ func (f *activeFault) observeMinority() {
 func (f *activeFault) pauseJob() {
 	jobID := f.getLastReply().Job.ID
 	f.markStart("%s", jobID)
-	result := f.cli.RunCommand(f.ctx, "job", "pause", jobID)
+	result := f.RunCommand("job", "pause", jobID)
 	job := f.waitForReply().Job
-	assert.False(f.t, job.isActive(), "the job is %s after the pause command returned %+v", job.State, result)
+	assert.False(f.T, job.isActive(), "the job is %s after the pause command returned %+v", job.State, result)
 	if job.State == statePaused {
 		f.observePause(job)
 		f.resumeUnderSameCap(jobID)
@@ -179,9 +179,9 @@ func (f *activeFault) pauseJob() {
 
 // resumeUnderSameCap accepts an immediate pause only if the job then requires more than its cap.
 func (f *activeFault) resumeUnderSameCap(jobID string) {
-	if result := f.cli.RunCommand(f.ctx, "job", "resume", jobID, "--detach"); result.ExitCode != 0 {
+	if result := f.RunCommand("job", "resume", jobID, "--detach"); result.ExitCode != 0 {
 		job := f.waitForReply().Job
-		assert.True(f.t, result.ExitCode == harness.ExitPaused && job.State == statePaused && job.Required > job.Cap,
+		assert.True(f.T, result.ExitCode == harness.ExitPaused && job.State == statePaused && job.Required > job.Cap,
 			"the job is %+v after the resume command returned %+v", job, result)
 	}
 }

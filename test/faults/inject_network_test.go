@@ -13,7 +13,7 @@ import (
 // chooseRegionGateways returns the gateways of one region, so that sources, relays and destinations are equally likely.
 // Without a leader their regions are unknown, and it returns all gateways.
 func (f *activeFault) chooseRegionGateways() (ids []string) {
-	f.waitForTarget(func() bool { ids = f.cli.ListGatewayIDs(); return len(ids) > 0 })
+	f.waitForTarget(func() bool { ids = f.CLI.ListGatewayIDs(); return len(ids) > 0 })
 	idsByRegion := map[string][]string{}
 	for _, node := range f.listNodes() {
 		if slices.Contains(ids, node.ID) {

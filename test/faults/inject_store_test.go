@@ -25,7 +25,7 @@ func (f *activeFault) damageFiles(root, substring string, apply func(path string
 		return
 	}
 	count := chooseElement(f.random, 1, (len(names)+1)/2, len(names))
-	f.markStart("%d of %d files in %s", count, len(names), strings.TrimPrefix(root, f.root))
+	f.markStart("%d of %d files in %s", count, len(names), strings.TrimPrefix(root, f.Root))
 	f.injection.Damage = damageStoreFiles
 	for _, index := range f.random.Perm(len(names))[:count] {
 		apply(filepath.Join(root, names[index]))
@@ -48,7 +48,7 @@ func (f *activeFault) loseReceipts() {
 }
 
 func (f *activeFault) loseManifests() {
-	f.damageFiles(filepath.Join(f.cli.StateDirectory, "work", metadataDirectory), ".segment", f.destroyFile)
+	f.damageFiles(filepath.Join(f.CLI.StateDirectory, "work", metadataDirectory), ".segment", f.destroyFile)
 }
 
 func (f *activeFault) loseStaging() {

@@ -72,7 +72,7 @@ type activeFault struct {
 func (b *testbed) injectFaults(ctx context.Context, injectors map[string]injector) {
 	var faults sync.WaitGroup
 	defer faults.Wait()
-	waitUntil(ctx, func() bool { return len(b.cli.ListGatewayIDs()) > 0 })
+	waitUntil(ctx, func() bool { return len(b.CLI.ListGatewayIDs()) > 0 })
 	for _, scheduled := range b.schedule.Faults {
 		waitUntil(ctx, func() bool {
 			job := b.getLastReply().Job
@@ -111,11 +111,11 @@ func (f *activeFault) markStart(format string, arguments ...any) {
 	f.logEvent("%s in %v: %s", f.Kind, f.injection.Phase, f.injection.Target)
 }
 
-func (f *activeFault) waitForDuration() { sleepContext(f.ctx, f.Duration) }
+func (f *activeFault) waitForDuration() { sleepContext(f.Ctx, f.Duration) }
 
 // waitForTarget polls hasTarget while the job is active, and returns its last result.
 func (f *activeFault) waitForTarget(hasTarget func() bool) (isFound bool) {
-	waitUntil(f.ctx, func() bool {
+	waitUntil(f.Ctx, func() bool {
 		isFound = hasTarget()
 		return isFound || !f.getLastReply().Job.isActive()
 	})

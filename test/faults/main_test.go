@@ -81,21 +81,21 @@ func (s schedule) runAndCheck(t *testing.T) {
 // the record.
 func (b *testbed) saveEvidence() {
 	stall := b.record.findLongestStall()
-	b.t.Logf("the longest stall lasted %.1f s, from %.3f s", stall.getDuration().Seconds(), stall.Start.Seconds())
-	if !b.t.Failed() && stall.getDuration() < *stallThreshold || *evidenceDirectory == "" {
+	b.T.Logf("the longest stall lasted %.1f s, from %.3f s", stall.getDuration().Seconds(), stall.Start.Seconds())
+	if !b.T.Failed() && stall.getDuration() < *stallThreshold || *evidenceDirectory == "" {
 		return
 	}
-	b.signalNodes(syscall.SIGQUIT, b.cli.ListGatewayIDs()...)
+	b.signalNodes(syscall.SIGQUIT, b.CLI.ListGatewayIDs()...)
 	b.signalNodes(syscall.SIGQUIT, b.coordinatorIDs...)
-	b.waitForExit(b.cli.ListGatewayIDs)
+	b.waitForExit(b.CLI.ListGatewayIDs)
 	b.signalNodes(syscall.SIGQUIT, emulatorID)
 	b.waitForExit(b.listRunningNodeIDs)
-	require.NoError(b.t, os.MkdirAll(*evidenceDirectory, 0o755))
+	require.NoError(b.T, os.MkdirAll(*evidenceDirectory, 0o755))
 	directory, err := os.MkdirTemp(*evidenceDirectory, fmt.Sprintf("seed-%d-", b.schedule.Seed))
-	require.NoError(b.t, err)
-	require.NoError(b.t, os.CopyFS(directory, os.DirFS(filepath.Join(b.cli.StateDirectory, "logs"))))
+	require.NoError(b.T, err)
+	require.NoError(b.T, os.CopyFS(directory, os.DirFS(filepath.Join(b.CLI.StateDirectory, "logs"))))
 	encoded, err := json.Marshal(b.record)
-	require.NoError(b.t, err)
-	require.NoError(b.t, os.WriteFile(filepath.Join(directory, "record.json"), encoded, 0o644))
-	b.t.Log("the evidence is in", directory)
+	require.NoError(b.T, err)
+	require.NoError(b.T, os.WriteFile(filepath.Join(directory, "record.json"), encoded, 0o644))
+	b.T.Log("the evidence is in", directory)
 }

@@ -36,7 +36,7 @@ func (b *testbed) runSchedule(injectors map[string]injector) *record {
 	b.scanDestinations()
 	b.sampleInvoice(context.Background())
 	if b.getLastReply().Job.State == stateDone {
-		b.record.RemainingNodes = b.waitForExit(b.cli.ListGatewayIDs)
+		b.record.RemainingNodes = b.waitForExit(b.CLI.ListGatewayIDs)
 		for index, s := range b.scanners {
 			b.record.Destinations[index].StagedFiles = slices.Sorted(
 				maps.Keys(readStamps(filepath.Join(s.root, metadataDirectory, "staging"))))
@@ -52,7 +52,7 @@ func (b *testbed) runSchedule(injectors map[string]injector) *record {
 
 // observeJob acts as the operator, who follows each pause or refusal with the cap that the job states.
 func (b *testbed) observeJob(injectors map[string]injector) {
-	ctx, cancel := context.WithCancel(b.ctx)
+	ctx, cancel := context.WithCancel(b.Ctx)
 	var background sync.WaitGroup
 	defer background.Wait()
 	defer cancel()
@@ -65,7 +65,7 @@ func (b *testbed) observeJob(injectors map[string]injector) {
 			last := b.getLastReply()
 			return last.Start > commandTime && !last.Job.isActive()
 		}) {
-			b.t.Errorf("hang: the job did not end within %v; the last reply is %+v",
+			b.T.Errorf("hang: the job did not end within %v; the last reply is %+v",
 				b.schedule.computeTimeout(), b.getLastReply())
 			return
 		}
@@ -93,7 +93,7 @@ func (b *testbed) handleInactiveJob(stopFaults func()) bool {
 		return false
 	case stateDone:
 		b.logEvent("done after spending %d nanodollars", job.Spent)
-		b.sampleInvoice(b.ctx)
+		b.sampleInvoice(b.Ctx)
 		b.waitForReply()
 	default:
 		if job.State == stateFailed && b.checkFailuresAfterLostReceipts(job) {
@@ -101,7 +101,7 @@ func (b *testbed) handleInactiveJob(stopFaults func()) bool {
 			b.submitJob(b.chooseCap())
 			return false
 		}
-		b.t.Errorf("the job ended as %+v", job)
+		b.T.Errorf("the job ended as %+v", job)
 	}
 	stopFaults()
 	return true
@@ -110,17 +110,17 @@ func (b *testbed) handleInactiveJob(stopFaults func()) bool {
 // waitForReply returns a reply to a request that began after the call.
 func (b *testbed) waitForReply() reply {
 	start := b.getTime()
-	waitUntil(b.ctx, func() bool { return b.getLastReply().Start > start })
+	waitUntil(b.Ctx, func() bool { return b.getLastReply().Start > start })
 	return b.getLastReply()
 }
 
 func (b *testbed) observePause(job jobStatus) {
 	b.logEvent("%s: %s; %d nanodollars are spent and %d are required", job.State, job.Reason, job.Spent, job.Required)
 	observed := pause{interval: interval{Start: b.getTime()}, Job: job}
-	b.sampleInvoice(b.ctx)
-	observed.Gateways = b.waitForExit(b.cli.ListGatewayIDs)
-	sleepContext(b.ctx, pauseDuration)
-	b.sampleInvoice(b.ctx)
+	b.sampleInvoice(b.Ctx)
+	observed.Gateways = b.waitForExit(b.CLI.ListGatewayIDs)
+	sleepContext(b.Ctx, pauseDuration)
+	b.sampleInvoice(b.Ctx)
 	observed.End = b.getTime()
 	b.updateRecord(func(r *record) { r.Pauses = append(r.Pauses, observed) })
 }
@@ -140,8 +140,8 @@ func (b *testbed) chooseCap() nanodollars {
 	arguments := harness.FormatPlanArguments(append([]string{sourceRegion}, s.DestinationRegions...),
 		int64(s.Dataset.TotalBytes), int64(s.Dataset.ObjectCount))
 	arguments = append(arguments, "--strategy", s.Strategy, "--max-cost", formatCap(1))
-	refusal, err := harness.DecodeResult[harness.Plan](b.cli.RunCommand(b.ctx, arguments...), harness.ExitRefused)
-	require.NoError(b.t, err)
+	refusal, err := harness.DecodeResult[harness.Plan](b.RunCommand(arguments...), harness.ExitRefused)
+	require.NoError(b.T, err)
 	return nanodollars(math.Ceil(refusal.MinCostUSD * s.CapFactor * 1e9))
 }
 
@@ -156,13 +156,13 @@ func (b *testbed) runCopy(flags ...string) (harness.Job, error) {
 	if b.replacesForeignObjects {
 		arguments = append(arguments, "--existing", "replace")
 	}
-	return harness.FetchDocument[harness.Job](b.ctx, b.cli, append(arguments, flags...)...)
+	return harness.FetchDocument[harness.Job](b.Ctx, b.CLI, append(arguments, flags...)...)
 }
 
 func (b *testbed) submitJob(limit nanodollars) {
 	submitTime := b.getTime()
 	job, err := b.runCopy("--detach", "--max-cost", formatCap(limit))
-	require.NotEmpty(b.t, job.ID, err)
+	require.NotEmpty(b.T, job.ID, err)
 	b.logEvent("submitted %s with a cap of %d nanodollars", job.ID, limit)
 	b.updateRecord(func(r *record) {
 		b.jobID = job.ID
@@ -174,7 +174,7 @@ func (b *testbed) rerunCopy() {
 	b.record.Rerun = &rerun{Start: b.getTime()}
 	job, err := b.runCopy("--max-cost", "1")
 	if err != nil {
-		b.t.Errorf("the second job did not finish: %v", err)
+		b.T.Errorf("the second job did not finish: %v", err)
 	}
 	for _, destination := range job.Destinations {
 		b.record.Rerun.ObjectsNeeded += destination.ObjectsNeeded

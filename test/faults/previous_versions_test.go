@@ -15,19 +15,19 @@ import (
 // deliverPreviousVersions moves each destination's previous versions to the source's path, and copies them back
 // without faults, so that they have receipts from this source.
 func (b *testbed) deliverPreviousVersions() {
-	currentPath := filepath.Join(b.root, "current-source")
-	require.NoError(b.t, os.Rename(b.getSourcePath(), currentPath))
+	currentPath := filepath.Join(b.Root, "current-source")
+	require.NoError(b.T, os.Rename(b.getSourcePath(), currentPath))
 	for index, s := range b.scanners {
 		if len(b.record.Destinations[index].Previous) == 0 {
 			continue
 		}
-		require.NoError(b.t, os.Rename(s.root, b.getSourcePath()))
-		harness.RequireDocument[harness.Job](b.ctx, b.t, b.cli, 0, "cp", "--max-cost", "1",
+		require.NoError(b.T, os.Rename(s.root, b.getSourcePath()))
+		b.RunJobCommand(0, "cp", "--max-cost", "1",
 			sourceRegion+"="+b.getSourcePath(), b.schedule.DestinationRegions[index]+"="+s.root)
-		require.NoError(b.t, os.RemoveAll(b.getSourcePath()))
+		require.NoError(b.T, os.RemoveAll(b.getSourcePath()))
 		b.recordEarlierDelivery(index)
 	}
-	require.NoError(b.t, os.Rename(currentPath, b.getSourcePath()))
+	require.NoError(b.T, os.Rename(currentPath, b.getSourcePath()))
 }
 
 // checkFailuresAfterLostReceipts reports whether job failed only previous versions whose receipts a fault may have
@@ -37,8 +37,8 @@ func (b *testbed) checkFailuresAfterLostReceipts(job jobStatus) bool {
 		return false
 	}
 	type reportRow struct{ Key, Destination, Status string }
-	report, err := harness.FetchDocument[struct{ Objects []reportRow }](b.ctx, b.cli, "job", "report", job.ID)
-	require.NoError(b.t, err)
+	report, err := harness.FetchDocument[struct{ Objects []reportRow }](b.Ctx, b.CLI, "job", "report", job.ID)
+	require.NoError(b.T, err)
 	failures := slices.DeleteFunc(report.Objects, func(row reportRow) bool { return row.Status != "failed" })
 	b.logEvent("%s: %s", job.State, job.Reason)
 	b.mutex.Lock()

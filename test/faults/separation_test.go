@@ -33,7 +33,7 @@ func (f *activeFault) isolateDestination() {
 	deadline := time.Now().Add(f.Duration)
 	f.markStart("%s", region)
 	f.changeLinks([][2]string{{region, "*"}, {"*", region}}, func() {
-		waitUntil(f.ctx, func() bool {
+		waitUntil(f.Ctx, func() bool {
 			_, err := os.Stat(filepath.Join(f.scanners[0].root, metadataDirectory, "complete.json"))
 			if err == nil {
 				f.logEvent("the first destination is complete")

@@ -34,10 +34,8 @@ const (
 // testbed is the cluster, the stores and the observer of one schedule.
 type testbed struct {
 	observer
-	t              *testing.T
-	ctx            context.Context
+	harness.Fixture
 	schedule       schedule
-	root           string
 	coordinatorIDs []string
 	// replacesForeignObjects gives each cp --existing replace instead of the default.
 	replacesForeignObjects bool
@@ -50,18 +48,12 @@ type testbed struct {
 }
 
 func newTestbed(t *testing.T, s schedule) *testbed {
-	root, err := filepath.EvalSymlinks(t.TempDir())
-	require.NoError(t, err)
-	ctx, cancel := context.WithTimeout(context.Background(), s.computeTimeout())
-	t.Cleanup(cancel)
-	b := &testbed{t: t, ctx: ctx, schedule: s, root: root}
+	b := &testbed{Fixture: harness.NewFixture(t, *binaryPath, s.computeTimeout()), schedule: s}
 	b.replacesForeignObjects = s.PreviousFraction > 0 && !s.HasOwnPreviousVersions
-	profileDirectory := filepath.Join(root, "profile")
-	b.cli = harness.CLI{
-		Binary: *binaryPath, StateDirectory: filepath.Join(root, "state"), Flags: []string{"--profile", profileDirectory},
-	}
-	b.startTime = time.Now()
-	b.reportError = t.Error
+	profileDirectory := b.JoinPath("profile")
+	b.CLI.StateDirectory = b.JoinPath("state")
+	b.CLI.Flags = []string{"--profile", profileDirectory}
+	b.observer = observer{cli: b.CLI, startTime: time.Now(), reportError: t.Error}
 	for index := range s.CoordinatorCount {
 		b.coordinatorIDs = append(b.coordinatorIDs, fmt.Sprint("coordinator-", index+1))
 	}
@@ -71,22 +63,22 @@ func newTestbed(t *testing.T, s schedule) *testbed {
 	return b
 }
 
-func (b *testbed) getSourcePath() string { return filepath.Join(b.root, "source") }
+func (b *testbed) getSourcePath() string { return filepath.Join(b.Root, "source") }
 
 func (b *testbed) createStores() {
-	require.NoError(b.t, dataset.Generate(b.getSourcePath(), b.schedule.Dataset))
+	require.NoError(b.T, dataset.Generate(b.getSourcePath(), b.schedule.Dataset))
 	b.addDuplicates()
 	b.record.Source = (&scanner{root: b.getSourcePath()}).scanObjects()
 	random := rand.New(rand.NewPCG(b.schedule.Seed, 3))
 	for index := range b.schedule.DestinationRegions {
 		name := fmt.Sprint("destination-", index)
-		s := &scanner{root: filepath.Join(b.root, name)}
+		s := &scanner{root: filepath.Join(b.Root, name)}
 		for _, key := range slices.Sorted(maps.Keys(b.record.Source)) {
 			if path := filepath.Join(s.root, key); random.Float64() < b.schedule.PreviousFraction {
 				// A previous version of the same size differs only in its checksum.
 				size := max(chooseElement(random, b.record.Source[key].Size, 100), 16)
-				require.NoError(b.t, os.MkdirAll(filepath.Dir(path), 0o755))
-				require.NoError(b.t, os.WriteFile(path, make([]byte, size), 0o644))
+				require.NoError(b.T, os.MkdirAll(filepath.Dir(path), 0o755))
+				require.NoError(b.T, os.WriteFile(path, make([]byte, size), 0o644))
 			}
 		}
 		b.scanners = append(b.scanners, s)
@@ -95,13 +87,13 @@ func (b *testbed) createStores() {
 }
 
 func (b *testbed) logEvent(format string, arguments ...any) {
-	b.t.Logf("%s %7.3f s: %s", time.Now().Format("15:04:05.000"), b.getTime().Seconds(), fmt.Sprintf(format, arguments...))
+	b.T.Logf("%s %7.3f s: %s", time.Now().Format("15:04:05.000"), b.getTime().Seconds(), fmt.Sprintf(format, arguments...))
 }
 
 // runCommand fails the test unless the command exits with 0.
 func (b *testbed) runCommand(arguments ...string) {
-	if result := b.cli.RunCommand(b.ctx, arguments...); result.ExitCode != 0 && b.ctx.Err() == nil {
-		b.t.Errorf("%v exited with %d: %s", arguments, result.ExitCode, result.Stderr)
+	if result := b.RunCommand(arguments...); result.ExitCode != 0 && b.Ctx.Err() == nil {
+		b.T.Errorf("%v exited with %d: %s", arguments, result.ExitCode, result.Stderr)
 	}
 }
 
@@ -112,25 +104,25 @@ func (b *testbed) startNodes() {
 
 // changeLink retries while another fault keeps the emulator from answering.
 func (b *testbed) changeLink(src, dst string, change ...string) {
-	waitUntil(b.ctx, func() bool {
-		return b.cli.ChangeLink(b.ctx, src, dst, change...) == nil || !sleepContext(b.ctx, 300*time.Millisecond)
+	waitUntil(b.Ctx, func() bool {
+		return b.CLI.ChangeLink(b.Ctx, src, dst, change...) == nil || !sleepContext(b.Ctx, 300*time.Millisecond)
 	})
 }
 
 // listNodes returns the nodes that the cluster reports. It includes gateways only while there is a leader.
 func (b *testbed) listNodes() []harness.Node {
-	status, _ := harness.FetchDocument[harness.Status](b.ctx, b.cli, "cluster", "status")
+	status, _ := harness.FetchDocument[harness.Status](b.Ctx, b.CLI, "cluster", "status")
 	return status.Nodes
 }
 
 func (b *testbed) listRunningNodeIDs() []string {
-	return slices.Sorted(maps.Keys(b.cli.FindProcesses()))
+	return slices.Sorted(maps.Keys(b.CLI.FindProcesses()))
 }
 
 func (b *testbed) signalNodes(signal syscall.Signal, ids ...string) (signaledPIDs []int) {
-	pids := b.cli.FindProcesses()
+	pids := b.CLI.FindProcesses()
 	for _, id := range ids {
-		if pid, isRunning := pids[id]; isRunning && b.cli.SignalProcess(pid, signal) {
+		if pid, isRunning := pids[id]; isRunning && b.CLI.SignalProcess(pid, signal) {
 			signaledPIDs = append(signaledPIDs, pid)
 		}
 	}
@@ -142,7 +134,7 @@ func (b *testbed) killNodes(ids ...string) {
 	for _, pid := range b.signalNodes(syscall.SIGKILL, ids...) {
 		waitUntil(context.Background(), func() bool {
 			threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
-			return len(threads) <= 1 && !b.cli.SignalProcess(pid, 0)
+			return len(threads) <= 1 && !b.CLI.SignalProcess(pid, 0)
 		})
 	}
 }
@@ -154,7 +146,7 @@ func (b *testbed) suspendNodes(ids ...string) {
 		waitUntil(context.Background(), func() bool {
 			paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", pid))
 			// The signal is repeated in case an overlapping fault has continued the node.
-			return !b.cli.SignalProcess(pid, syscall.SIGSTOP) || !slices.ContainsFunc(paths, func(path string) bool {
+			return !b.CLI.SignalProcess(pid, syscall.SIGSTOP) || !slices.ContainsFunc(paths, func(path string) bool {
 				status, err := os.ReadFile(path)
 				return err == nil && !bytes.Contains(status, []byte("State:\tT"))
 			})

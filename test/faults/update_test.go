@@ -32,20 +32,20 @@ func (b *testbed) deliverEarlierWeek() {
 	}
 	for directory := range directories {
 		for _, name := range []string{sentinelName, removedName} {
-			require.NoError(b.t, os.WriteFile(filepath.Join(b.getSourcePath(), directory, name), []byte(name), 0o644))
+			require.NoError(b.T, os.WriteFile(filepath.Join(b.getSourcePath(), directory, name), []byte(name), 0o644))
 		}
 		b.record.RemovedKeys = append(b.record.RemovedKeys, path.Join(directory, removedName))
 	}
 	b.fillRemovedFiles()
 	_, err := b.runCopy("--max-cost", "1", "--include", sentinelName, "--include", removedName)
-	require.NoError(b.t, err)
+	require.NoError(b.T, err)
 
 	for _, key := range b.record.RemovedKeys {
-		require.NoError(b.t, os.Remove(filepath.Join(b.getSourcePath(), key)))
+		require.NoError(b.T, os.Remove(filepath.Join(b.getSourcePath(), key)))
 	}
 	b.record.Source = (&scanner{root: b.getSourcePath()}).scanObjects()
 	for index, s := range b.scanners {
-		require.NoError(b.t, os.WriteFile(filepath.Join(s.root, foreignKey), []byte("notes"), 0o644))
+		require.NoError(b.T, os.WriteFile(filepath.Join(s.root, foreignKey), []byte("notes"), 0o644))
 		b.recordEarlierDelivery(index)
 	}
 }
@@ -54,10 +54,10 @@ func (b *testbed) deliverEarlierWeek() {
 func (b *testbed) recordEarlierDelivery(destinationIndex int) {
 	s := b.scanners[destinationIndex]
 	// The checks attribute every marker to the observed job.
-	require.NoError(b.t, os.Remove(filepath.Join(s.root, metadataDirectory, "complete.json")))
+	require.NoError(b.T, os.Remove(filepath.Join(s.root, metadataDirectory, "complete.json")))
 	maps.Copy(b.record.Destinations[destinationIndex].Previous, s.scanObjects())
 	_, err := s.scanReceipts()
-	require.NoError(b.t, err)
+	require.NoError(b.T, err)
 }
 
 func (r *record) hasLostReceipts(destination *destinationRecord) bool {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"os"
 	"os/exec"
-	"slices"
 	"testing"
 	"time"
 
@@ -22,17 +21,6 @@ func NewTestContext(t *testing.T) context.Context {
 	ctx, cancel := context.WithTimeout(context.Background(), TestTimeout)
 	t.Cleanup(cancel)
 	return ctx
-}
-
-// RequireDocument runs a command with --json and decodes its output. It fails the test on another exit code.
-func RequireDocument[Document any](
-	ctx context.Context, t *testing.T, cli CLI, expectedExitCode int, arguments ...string,
-) Document {
-	t.Helper()
-	document, err := DecodeResult[Document](cli.RunCommand(ctx, append(slices.Clone(arguments), "--json")...),
-		expectedExitCode)
-	require.NoError(t, err)
-	return document
 }
 
 // WaitUntil polls condition until it is true. It fails the test if ctx ends first.

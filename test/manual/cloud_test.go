@@ -26,24 +26,24 @@ var sourceSizes = map[string]int{
 
 // startCloud runs the providers and the buckets that the task pages name, and gives the session their credentials.
 func (s *session) startCloud() {
-	cloud := fakecloud.Start(s.t, fakecloud.Config{Regions: []string{sourceRegion, gcpRegion, azureRegion}})
-	s.environment = append(s.environment, cloud.WriteHome(s.home)...)
+	cloud := fakecloud.Start(s.T, fakecloud.Config{Regions: []string{sourceRegion, gcpRegion, azureRegion}})
+	s.environment = append(s.environment, cloud.WriteHome(s.Root)...)
 	startBucket := func(scheme, region, name string) *bucketserver.Server {
 		_, providerRegion, _ := strings.Cut(region, ":")
 		server := cloud.StartStore(scheme, providerRegion)
-		require.NoError(s.t, server.CreateBucket(s.ctx, name))
+		require.NoError(s.T, server.CreateBucket(s.Ctx, name))
 		return server
 	}
 	sourceServer := startBucket("s3", sourceRegion, "lab")
 	s.environment = append(s.environment, sourceServer.ListEnvironment()...)
 	s.environment = append(s.environment, startBucket("gs", gcpRegion, "ghent").ListEnvironment()...)
-	s.sasURL = startBucket("az", azureRegion, "inbox").IssueSASURL(s.t, "inbox", "rwdl")
+	s.sasURL = startBucket("az", azureRegion, "inbox").IssueSASURL(s.T, "inbox", "rwdl")
 
-	source, err := sourceServer.OpenBucket(s.ctx, "lab")
-	require.NoError(s.t, err)
+	source, err := sourceServer.OpenBucket(s.Ctx, "lab")
+	require.NoError(s.T, err)
 	for key, size := range sourceSizes {
 		content := make([]byte, size)
 		_, _ = rand.Read(content) // It never fails.
-		require.NoError(s.t, source.PutObject(s.ctx, key, content, nil))
+		require.NoError(s.T, source.PutObject(s.Ctx, key, content, nil))
 	}
 }

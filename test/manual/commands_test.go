@@ -1,7 +1,6 @@
 package manual
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"os/exec"
@@ -68,9 +67,8 @@ func TestConsoleBlocksMatchTheBinary(t *testing.T) {
 
 // A session runs the commands of one page.
 type session struct {
-	t           *testing.T
-	ctx         context.Context
-	home        string
+	// The Root of the Fixture is the home directory.
+	harness.Fixture
 	environment []string
 	// sasURL and jobID replace the documented values. jobID is the last one that a cp has printed.
 	sasURL, jobID string
@@ -78,21 +76,22 @@ type session struct {
 }
 
 func newSession(t *testing.T) *session {
-	s := &session{t: t, ctx: harness.NewTestContext(t), home: t.TempDir()}
+	s := &session{Fixture: harness.NewFixture(t, binaryPath, harness.TestTimeout)}
+	s.PollInterval = pollInterval
 	s.environment = append(slices.Clone(harness.IsolatingEnvironment),
-		"HOME="+s.home, "PATH="+filepath.Dir(binaryPath)+":"+os.Getenv("PATH"))
-	t.Cleanup(func() { harness.CLI{StateDirectory: filepath.Join(s.home, "practice")}.KillProcesses() })
+		"HOME="+s.Root, "PATH="+filepath.Dir(binaryPath)+":"+os.Getenv("PATH"))
+	t.Cleanup(func() { harness.CLI{StateDirectory: filepath.Join(s.Root, "practice")}.KillProcesses() })
 	return s
 }
 
 func (s *session) appendFile(relativePath, content string) {
-	path := filepath.Join(s.home, relativePath)
-	require.NoError(s.t, os.MkdirAll(filepath.Dir(path), 0o700))
+	path := filepath.Join(s.Root, relativePath)
+	require.NoError(s.T, os.MkdirAll(filepath.Dir(path), 0o700))
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	require.NoError(s.t, err)
+	require.NoError(s.T, err)
 	_, err = file.WriteString(content)
-	require.NoError(s.t, err)
-	require.NoError(s.t, file.Close())
+	require.NoError(s.T, err)
+	require.NoError(s.T, file.Close())
 }
 
 // runSteps expects exit code 0 of each command, unless the next one prints its exit code.
@@ -101,27 +100,27 @@ func (s *session) runSteps(steps []step) {
 		output := s.runCommand(current.command)
 		if strings.HasPrefix(current.command, "hopcopy job status") {
 			deadline := time.Now().Add(statusTimeout)
-			harness.WaitUntil(s.ctx, s.t, pollInterval, "the job has the documented status", func() bool {
+			s.WaitUntil("the job has the documented status", func() bool {
 				output = s.runCommand(current.command)
 				return len(current.findMissingLines(output)) == 0 || time.Now().After(deadline)
 			})
 		}
-		s.t.Logf("$ %s\n%s", current.command, output)
+		s.T.Logf("$ %s\n%s", current.command, output)
 		if index+1 == len(steps) || steps[index+1].command != printExitCode {
-			require.Zero(s.t, s.lastExitCode, "exit code of %q", current.command)
+			require.Zero(s.T, s.lastExitCode, "exit code of %q", current.command)
 		}
-		assert.Empty(s.t, current.findMissingLines(output), "lines that %q did not print", current.command)
+		assert.Empty(s.T, current.findMissingLines(output), "lines that %q did not print", current.command)
 	}
 }
 
 // runCommand returns the standard output and standard error of commandLine, in which $? is s.lastExitCode.
 func (s *session) runCommand(commandLine string) string {
 	script := fmt.Sprintf("(exit %d); %s", s.lastExitCode, jobIDPattern.ReplaceAllString(commandLine, s.jobID))
-	command := exec.CommandContext(s.ctx, "bash", "-o", "pipefail", "-c", script)
-	command.Dir = s.home
+	command := exec.CommandContext(s.Ctx, "bash", "-o", "pipefail", "-c", script)
+	command.Dir = s.Root
 	command.Env = s.environment
 	output, err := command.CombinedOutput()
-	require.NotNil(s.t, command.ProcessState, err)
+	require.NotNil(s.T, command.ProcessState, err)
 	s.lastExitCode = command.ProcessState.ExitCode()
 	if id := jobIDPattern.Find(output); id != nil && !strings.HasPrefix(commandLine, "hopcopy job") {
 		s.jobID = string(id)
