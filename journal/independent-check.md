@@ -728,3 +728,50 @@ The limits in 2b35bd7 say that a glob that starts with the source's path "as wri
 | `src` in `/x` | `'/x/{src/private,src/tmp}'`, `'{/x/src,/other}/private'` |
 
 `/x/src//private` is rejected, but the error suggests `//private`, which is accepted and matches nothing.
+
+## Eleventh check, of 69726324
+
+A model that wrote none of the code tried each group of the known bugs of `b480bf6a`, and the features that no check had seen. It used its own scripts on real processes, on one machine whose load average was 50 to 200.
+Most cases ran once. No trial showed a partial or wrong object, a bill above a cap or a budget, or a leak. There are four findings, and none concerns the four promises.
+"Counts agree" compares the status, the data that the page fetches, and the report's rows. No page was rendered.
+
+| Group | Trial | Result |
+|---|---|---|
+| A | During a copy: a directory work store unmounted for 3 to 15 s, or replaced and declared lost; it and the coordinator rolled back; a work bucket emptied, or only its manifests | Commands name the missing store, a declared loss forfeits the cap, and the copies are right. **Finding 1** |
+| B | A partner edits or creates 43 of 300 keys while the job replaces them, and the destination's gateway dies | Exactly those keys fail, and the edits stay |
+| C | A source's mount and both records of it removed; the source or the destination unmounted for 12 s under `--delete` | Nothing of a missing mount is deleted before `--confirm-mounts`. A listing that began without the mount keeps its copies, and warns |
+| D | A pause and a cancel while the work bucket answers writes with 503, then a loss of state | The stop is shown only after the outage, and holds |
+| E | `--deliver-once` to S3 and Azure, with 3% of the writes applied up to 12 s late, 3% unanswered, two kills, and a partner that takes each object | Each of 150 objects arrived once, and none failed |
+| F | A job that fits only if compressed; its stated cap; an impossible deadline; a link at 25% under a deadline | Refused; done; refused; `floor_missed` |
+| G | Deletions, a rename, edits, an equal foreign file and a FIFO in one paused and resumed job | Counts agree |
+| G, 463 | 26 cancels after a lost gateway, with keys that fail in transfer. The gateway died while the reply to its `.failures` write was withheld, while it was cut off from the coordinator, or at random. Some had sentinels, a pause, a resume or the least cap | Counts agree in all, also after a later loss of state. `b480bf6a` fails the first variant in two of two runs |
+| G, 463 | 11 more, with a loss of state before the cancel | Five agree. Six differ, as documented: the five whose output was kept have `has_inexact_counts` |
+| H | Nine jobs with a link at 5-20% for 80 s, 1 to 4 VMs and one or two destinations. Some had a kill, a cut, a restart or a partial recovery | No false recovery. `bytes_delivered` never fell, and never stood still while 2 MB arrived. **Finding 2** |
+| I | A second write through a mapping on tmpfs; two sentinels, of which one cannot be written | The write is copied. Neither sentinel appears |
+| J | 451 in three forms, 452, 453 in three forms, 455. The rest of the group was not tried | All as documented |
+
+| Feature | Trial | Result |
+|---|---|---|
+| `--archived restore` | Six jobs from three S3 tiers at both speeds, and three from Azure, seven of them at the least accepted cap. Kills, lost replies, a loss of state, a cancel, copies that expire. A proxy emulated the archives | At the least cap, a fault paused some jobs, and the stated cap finished them. Only an expired copy was restored twice. The spend covered the S3 fees at list prices. No early sentinel, and no hot copy left in Azure |
+| Bucket policies | A proxy that requires an ACL and SSE-S3, with kills, a freeze, replacements and `--deliver-once` | `doctor` and `cp` name exactly the missing settings. With them, no request was denied. **Finding 4** |
+| Frozen coordinators | An attached `cp`, for 75, 85 and 108 s | Done in the first two. In the third `cp` exits with 1 after 105 s, and the job finishes. Nothing was copied twice |
+| Bucket outages | Twelve of 40 s: errors, resets, hangs, and errors for applied requests. They hit the source, the work store or a destination, from the listing to the release of the owner record | Done at most 18 s after each, with exact counts and no upload left |
+| A rented coordinator with its standby | Destroyed, hung, frozen or cut off, attached and detached; once twice in a row | All eight done, with equal copies, no VM left, and the VMs' invoice below the spend |
+| Monthly budget | Eight killed local commands. On the fake cloud: killed commands, lost coordinators, concurrent jobs | Spend and invoice stayed within it |
+| A remote as the work store | `cluster up`, `work-store init`, `coordinator` | Exit code 2, and nothing is created |
+
+### Findings
+
+These describe 69726324.
+
+1. **A running source gateway writes to the mount point of an unmounted work store**, in all five trials with a real unmount. It wrote up to 124 files there: a new manifest and the sender's records.
+   After the remount the job ended with right copies and counts, but `history` showed up to 131 of 500 verified copies as `unconfirmed_copy`, and 22 of 100 deletions as `unconfirmed_deletion`.
+2. **A healed link can stay the reported bottleneck.** With one destination, `link_recovered` came within 5 s. With two direct destinations the link is planned at half of its estimate,
+   so it must deliver 97% of that plan in three consecutive windows. That took 20, 85 and 218 s, while the job ran near its plan. The load may have contributed.
+   There was no event after a restart of the coordinator, or for a link that the plan no longer used; the bottleneck was right in both.
+3. **A job counts its own writes as `adopted` after a loss of state**: 163 to 258 of 401 in six jobs to Azure and S3, and none in one to Cloud Storage. `objects_new` omits them.
+   This is the [second listing's case](copies-without-receipts.md#own-writes-that-were-counted-as-adopted). No key was written twice, and `--delete` removed them in the two jobs that tried it.
+   Seven jobs to Azure with kills, freezes, pauses or lost replies, but no loss of state, had none.
+4. **An empty directory fails on MinIO with SSE-S3**, in every job after the first and in `verify`. That server gives the marker another ETag in `HEAD` than in `GET`.
+
+Two alarms were errors of the scripts, which were corrected: they took the page's `replaced` for a status, and looked for `has_inexact_counts` in the job instead of its destinations.
