@@ -16,8 +16,7 @@ import (
 const (
 	actionTimeout = 45 * time.Second
 	pollInterval  = 200 * time.Millisecond
-	// limitRecordStallTimeout is the duration from which the write of a spend limit record counts as a fault of the work
-	// store.
+	// limitRecordStallTimeout is the duration from which the write of a limit record counts as a fault of the work store.
 	limitRecordStallTimeout = time.Second
 )
 

@@ -29,7 +29,7 @@ const maxResumeRequestIDBytes = 128
 // resubmitInterval bounds one wait for a job that is ending, because that job may instead start another pass.
 const resubmitInterval = time.Second
 
-// commandLimitRecordTimeout bounds the wait for the spend limit record that records a command.
+// commandLimitRecordTimeout bounds the wait for the spend limit record that holds a command.
 const commandLimitRecordTimeout = 10 * time.Second
 
 // jobEndTimeout bounds the wait for a job to end before a command that came too late fails.
@@ -155,7 +155,7 @@ func (c *Coordinator) runCommand(
 	return c.GetJob(ctx, connect.NewRequest(&hopcopyv1.GetJobRequest{Id: jobID}))
 }
 
-// waitForCommandLimitRecord fails unless a durable spend limit record records the job's committed commands within
+// waitForCommandLimitRecord fails unless a durable spend limit record holds the job's committed commands within
 // timeout.
 func (l *leader) waitForCommandLimitRecord(ctx context.Context, jobID string, timeout time.Duration) error {
 	count := l.status.getSnapshot(jobID).Commands.Count

@@ -36,8 +36,7 @@ type leader struct {
 	workers sync.WaitGroup
 	// lastWorkStoreFault is in Unix nanoseconds.
 	lastWorkStoreFault atomic.Int64
-	// soleLimitRecordNames maps a job ID to the name of a limit record, if all earlier limit records of that job have been
-	// deleted.
+	// soleLimitRecordNames maps a job ID to the name of a limit record, if all earlier ones of that job have been deleted.
 	soleLimitRecordNames sync.Map
 
 	machine      *machine.Machine

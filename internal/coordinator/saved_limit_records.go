@@ -38,8 +38,8 @@ func CheckWorkStoreOwner(ctx context.Context, workStoreURL, clusterID string) er
 	return err
 }
 
-// WriteFinalLimitRecords supersedes the newest limit record of each of jobs that has stopped in another state than the
-// limit record's. No coordinator may be using the work store.
+// WriteFinalLimitRecords supersedes the newest limit record of each of jobs that has stopped in another state than that
+// record's. No coordinator may be using the work store.
 func WriteFinalLimitRecords(ctx context.Context, workStoreURL string, jobs ...*hopcopyv1.Job) error {
 	work, err := openWorkStore(ctx, workStoreURL)
 	if err != nil {

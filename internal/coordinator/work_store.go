@@ -25,7 +25,7 @@ import (
 )
 
 // limitRecordDirectory holds JOB_ID/SEQUENCE files. Each limit record has its own name, so that a deposed leader's
-// delayed write cannot replace a newer limit record.
+// delayed write cannot replace a newer one.
 const limitRecordDirectory = identity.LimitRecordDirectory
 
 const (

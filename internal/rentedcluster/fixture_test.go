@@ -45,7 +45,7 @@ func buildTestLimitRecord(state hopcopyv1.JobState) *wire.SpendLimitRecord {
 	}}}
 }
 
-// writeNextLimitRecord increments the sequence of limit record, and writes it as a coordinator does.
+// writeNextLimitRecord increments the sequence of limitRecord, and writes it as a coordinator does.
 func writeNextLimitRecord(t *testing.T, c *Cluster, limitRecord *wire.SpendLimitRecord) {
 	limitRecord.Sequence++
 	name := fmt.Sprintf("%s/%s/%016x", identity.LimitRecordDirectory, limitRecord.Job.Id, limitRecord.Sequence)

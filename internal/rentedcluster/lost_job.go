@@ -39,7 +39,7 @@ func hasLostCleanup(job *hopcopyv1.Job) bool {
 	return isLost(job) && job.GetState() == hopcopyv1.JobState_JOB_STATE_CANCELED
 }
 
-// stopLostJob gives the active job of limit record the status that the next coordinator will. saved is that job as an
+// stopLostJob gives the active job of limitRecord the status that the next coordinator will. saved is that job as an
 // earlier coordinator has saved it, or nil.
 func (c *Cluster) stopLostJob(ctx context.Context, limitRecord *wire.SpendLimitRecord, saved *hopcopyv1.Job) {
 	job := limitRecord.Job
@@ -65,8 +65,8 @@ func (c *Cluster) stopLostJob(ctx context.Context, limitRecord *wire.SpendLimitR
 	}
 }
 
-// forfeitLimitRecord makes the amount of limit record the spend of its job. What bill and the months do not hold yet
-// counts as forfeited in the month of limit record and, if a lease reaches into the next month, against that month's
+// forfeitLimitRecord makes the amount of limitRecord the spend of its job. What bill and the months do not hold yet
+// counts as forfeited in the month of limitRecord and, if a lease reaches into the next month, against that month's
 // budget too.
 func (c *Cluster) forfeitLimitRecord(limitRecord *wire.SpendLimitRecord, bill *hopcopyv1.Bill) {
 	job, limitRecordAmount := limitRecord.Job, limitRecord.Amount
@@ -105,8 +105,7 @@ func (c *Cluster) forfeitLimitRecord(limitRecord *wire.SpendLimitRecord, bill *h
 	}
 }
 
-// computeRequiredCost returns a cap that finishes the lost job of limit record, or zero if its profile is not
-// available.
+// computeRequiredCost returns a cap that finishes the lost job of limitRecord, or zero if its profile is not available.
 func (c *Cluster) computeRequiredCost(ctx context.Context, limitRecord *wire.SpendLimitRecord) units.Money {
 	job := limitRecord.Job
 	saved, err := c.readSavedProfile(ctx, job)

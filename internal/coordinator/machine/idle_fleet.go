@@ -43,8 +43,8 @@ func (c *controller) isFleetIdle() bool {
 	return true
 }
 
-// releaseIdleVMs limits the target fleet of an idle fleet to one VM per region, which shows when the outage ends.
-// A listing that lacks a host needs none, because the pool reports the host's return.
+// releaseIdleVMs limits the targets of an idle fleet to one VM per region, which shows when the outage ends. A listing
+// that lacks a host needs none, because the pool reports the host's return.
 func (c *controller) releaseIdleVMs() {
 	j := c.job
 	if !c.isFleetIdle() {

@@ -38,8 +38,8 @@ func settleEarlierMonths(j *job) {
 // maxLimitRecordLifetime exceeds the longest lease, and the lifetime of a rented coordinator.
 const maxLimitRecordLifetime = 24 * time.Hour
 
-// attributeRecordedSpend assigns the forfeit of a job that is rebuilt from an active limit record to the month of that
-// limit record, if that is over.
+// attributeRecordedSpend assigns the forfeit of a job that is rebuilt from an active limit record to that record's
+// month, if that is over.
 func attributeRecordedSpend(j *job, limitRecord *wire.SpendLimitRecord) {
 	limitRecordTime := limitRecord.Job.SubmitTime.AsTime().Add(units.ConvertSeconds(limitRecord.Job.ElapsedSeconds))
 	if limitRecord.Job.State.IsActive() &&

@@ -81,7 +81,7 @@ type Jobs struct {
 
 // CommandStatus says which of a job's commands would survive a loss of the replicated state.
 type CommandStatus struct {
-	// Count is the number of commands that have changed the job. A durable limit record records the first RecordedCount.
+	// Count is the number of commands that have changed the job. A durable limit record holds the first RecordedCount.
 	Count, RecordedCount uint64
 	// LimitRecordFailure is why the last limit record could not be written, or nil.
 	LimitRecordFailure error

@@ -65,8 +65,8 @@ func newJobForLimitRecord(c *cluster, limitRecord *wire.SpendLimitRecord) *job {
 	)
 }
 
-// FinishRestore compares the restored records with limit records, the newest limit record of each job in the work
-// store. A limit record without a job spec stands for a corrupt file.
+// FinishRestore compares the restored records with limitRecords, the newest of each job in the work store. A limit
+// record without a job spec stands for a corrupt file.
 func (m *Machine) FinishRestore(limitRecords []*wire.SpendLimitRecord) {
 	m.dropBatchedJobs()
 	limitRecords = rebuildFinishedJobs(

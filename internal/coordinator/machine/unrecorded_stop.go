@@ -14,7 +14,7 @@ import (
 func (j *job) isStopUnrecorded() bool { return j.record.StateBeforeStop != stateUnspecified }
 
 // publishRecordedStop lets clients see a stop once the newest limit record has it. It also does if the cap pays for no
-// further limitRecord, because the job then has nothing left to spend.
+// further one, because the job then has nothing left to spend.
 func publishRecordedStop(j *job) {
 	isRecorded := j.checkpoint.IsDurable() && j.checkpoint.Durable.State == j.record.Job.State
 	if j.isStopUnrecorded() &&

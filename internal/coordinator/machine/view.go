@@ -71,7 +71,7 @@ func buildView(j *job) *hopcopyv1.Job {
 	return view
 }
 
-// sampleActivity takes a sample when one is due, and a last one when the job becomes idle.
+// sampleActivity adds a sample when one is due, and a last one when the job becomes idle.
 func sampleActivity(j *job, view *hopcopyv1.Job) {
 	if !j.isIdle() && !j.meter.IsDue(view.ElapsedSeconds) {
 		return

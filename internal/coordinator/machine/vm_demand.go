@@ -133,9 +133,8 @@ func listFloorVMs(j *job) map[string]int {
 			counts[region] = max(counts[region], count)
 		}
 	}
-	if j.controller.idleTime.After(
-		j.dispatcher.LastProgress,
-	) { // releaseIdleVMs has lowered the target fleet, but not the plan.
+	// releaseIdleVMs has lowered the target fleet, but not the plan.
+	if j.controller.idleTime.After(j.dispatcher.LastProgress) {
 		for region, count := range counts {
 			counts[region] = min(count, 1)
 		}

@@ -94,13 +94,13 @@ type deduplicationBatch struct {
 	hashCost float64
 }
 
-func (t *deduplicationBatch) getEntry() *manifest.Entry { return &t.entries[len(t.entries)-1] }
+func (b *deduplicationBatch) getEntry() *manifest.Entry { return &b.entries[len(b.entries)-1] }
 
-func (t *deduplicationBatch) countSlots() int64 { return int64(min(len(t.entries), maxOpenEntryCount)) }
+func (b *deduplicationBatch) countSlots() int64 { return int64(min(len(b.entries), maxOpenEntryCount)) }
 
-func (t *deduplicationBatch) hasMatch() bool {
+func (b *deduplicationBatch) hasMatch() bool {
 	isNotEmpty := func(objects []*wire.VerifiedObject) bool { return len(objects) > 0 }
-	return len(t.earlier) > 0 || slices.ContainsFunc(t.verified, isNotEmpty)
+	return len(b.earlier) > 0 || slices.ContainsFunc(b.verified, isNotEmpty)
 }
 
 // A Finder sets the origins of the entries of one listing. Its stages alternate between deciding in key order
@@ -133,18 +133,18 @@ func NewFinder(config Config) *Finder {
 	return f
 }
 
-// FindOrigins streams the entries of batches in order, with the Origins that it has found.
-func (f *Finder) FindOrigins(batches pipeline.Stream[[]manifest.Entry]) pipeline.Stream[[]manifest.Entry] {
-	admitted := f.admitSamples(pipeline.Map(batches, sizeMatchConcurrency, f.splitBatch))
+// FindOrigins streams the entries of pages in order, with the Origins that it has found.
+func (f *Finder) FindOrigins(pages pipeline.Stream[[]manifest.Entry]) pipeline.Stream[[]manifest.Entry] {
+	admitted := f.admitSamples(pipeline.Map(pages, sizeMatchConcurrency, f.splitPage))
 	sampled := pipeline.Map(admitted, trialConcurrency, f.matchSample)
 	hashed := pipeline.Map(f.admitHashes(sampled), trialConcurrency, f.hashMatches)
 	return func(ctx context.Context, emit func([]manifest.Entry) error) error {
-		return hashed(ctx, func(t *deduplicationBatch) error {
-			defer f.entrySlots.Release(t.countSlots())
-			if t.subject != nil {
-				f.selectOrigins(t)
+		return hashed(ctx, func(b *deduplicationBatch) error {
+			defer f.entrySlots.Release(b.countSlots())
+			if b.subject != nil {
+				f.selectOrigins(b)
 			}
-			return emit(t.entries)
+			return emit(b.entries)
 		})
 	}
 }
@@ -166,13 +166,13 @@ func (f *Finder) isCandidate(entry *manifest.Entry) bool {
 	return saving > 2*hashCost && !f.IsSentinel(entry.Key)
 }
 
-// splitBatch ends a deduplicationBatch at each candidate, and asks the destinations for the candidates' sizes.
-func (f *Finder) splitBatch(ctx context.Context, entries []manifest.Entry) ([]*deduplicationBatch, error) {
-	var deduplicationBatches []*deduplicationBatch
+// splitPage ends a deduplicationBatch at each candidate, and asks the destinations for the candidates' sizes.
+func (f *Finder) splitPage(ctx context.Context, entries []manifest.Entry) ([]*deduplicationBatch, error) {
+	var batches []*deduplicationBatch
 	start := 0
 	for i := range entries {
 		if f.isCandidate(&entries[i]) {
-			deduplicationBatches = append(deduplicationBatches, &deduplicationBatch{entries: entries[start : i+1]})
+			batches = append(batches, &deduplicationBatch{entries: entries[start : i+1]})
 			start = i + 1
 		}
 		if entries[i].GetNeedMask() != 0 {
@@ -181,35 +181,35 @@ func (f *Finder) splitBatch(ctx context.Context, entries []manifest.Entry) ([]*d
 	}
 	sizes := make([][]int64, len(f.Destinations))
 	err := pipeline.VisitIndexes(ctx, len(sizes), len(sizes), func(ctx context.Context, index int) (err error) {
-		sizes[index], err = f.matchSizes(ctx, index, deduplicationBatches)
+		sizes[index], err = f.matchSizes(ctx, index, batches)
 		return err
 	})
-	for _, t := range deduplicationBatches {
-		for index := range bitmask.IterateIndexes(t.getEntry().GetNeedMask()) {
-			if _, isFound := slices.BinarySearch(sizes[index], int64(t.getEntry().Size)); isFound {
-				t.sizeMask |= 1 << index
+	for _, b := range batches {
+		for index := range bitmask.IterateIndexes(b.getEntry().GetNeedMask()) {
+			if _, isFound := slices.BinarySearch(sizes[index], int64(b.getEntry().Size)); isFound {
+				b.sizeMask |= 1 << index
 			}
 		}
 	}
 	if start < len(entries) {
-		deduplicationBatches = append(deduplicationBatches, &deduplicationBatch{entries: entries[start:]})
+		batches = append(batches, &deduplicationBatch{entries: entries[start:]})
 	}
-	return deduplicationBatches, err
+	return batches, err
 }
 
 // matchSizes returns, in ascending order, the sizes of needed subjects that a destination has.
 func (f *Finder) matchSizes(
 	ctx context.Context,
 	destinationIndex int,
-	deduplicationBatches []*deduplicationBatch,
+	batches []*deduplicationBatch,
 ) ([]int64, error) {
 	neededBytes := units.Bytes(f.neededBytes.Load())
 	request := &wire.MatchSizesRequest{
 		ReceiptFileLimit: int64(min(neededBytes/units.MiB, initialReceiptFileCount) + neededBytes/bytesPerReceiptFile),
 	}
-	for _, t := range deduplicationBatches {
-		if t.getEntry().GetNeedMask()&(1<<destinationIndex) != 0 {
-			request.Sizes = append(request.Sizes, int64(t.getEntry().Size))
+	for _, b := range batches {
+		if b.getEntry().GetNeedMask()&(1<<destinationIndex) != 0 {
+			request.Sizes = append(request.Sizes, int64(b.getEntry().Size))
 		}
 	}
 	if len(request.Sizes) == 0 {
@@ -220,24 +220,24 @@ func (f *Finder) matchSizes(
 	return f.Destinations[destinationIndex].MatchSizes(ctx, request)
 }
 
-func (f *Finder) admitSamples(batches pipeline.Stream[[]*deduplicationBatch]) pipeline.Stream[*deduplicationBatch] {
+func (f *Finder) admitSamples(lists pipeline.Stream[[]*deduplicationBatch]) pipeline.Stream[*deduplicationBatch] {
 	return func(ctx context.Context, emit func(*deduplicationBatch) error) error {
-		return batches(ctx, func(deduplicationBatches []*deduplicationBatch) error {
-			return pipeline.StreamSlice(deduplicationBatches)(ctx, func(t *deduplicationBatch) error {
-				if err := f.entrySlots.Acquire(ctx, t.countSlots()); err != nil {
+		return lists(ctx, func(batches []*deduplicationBatch) error {
+			return pipeline.StreamSlice(batches)(ctx, func(b *deduplicationBatch) error {
+				if err := f.entrySlots.Acquire(ctx, b.countSlots()); err != nil {
 					return err
 				}
-				if f.isCandidate(t.getEntry()) {
-					f.indexSubject(ctx, t)
+				if f.isCandidate(b.getEntry()) {
+					f.indexSubject(ctx, b)
 				}
-				return emit(t)
+				return emit(b)
 			})
 		})
 	}
 }
 
-func (f *Finder) indexSubject(ctx context.Context, t *deduplicationBatch) {
-	entry := t.getEntry()
+func (f *Finder) indexSubject(ctx context.Context, b *deduplicationBatch) {
+	entry := b.getEntry()
 	selected := &f.sizeBudget
 	if f.index.hasBaseName(entry.Key, entry.Size) {
 		selected = &f.baseNameBudget
@@ -245,71 +245,71 @@ func (f *Finder) indexSubject(ctx context.Context, t *deduplicationBatch) {
 	if entry.GetNeedMask() != 0 {
 		selected.addBytes(entry.Size)
 		f.hashBudget.addBytes(entry.Size)
-		if (t.sizeMask != 0 || f.index.hasSize(entry.Size)) && selected.openAttempt(ctx, sampleCost) {
-			t.sampleBudget = selected
-			t.lookup = f.index.startLookup(entry.Key, entry.Size)
+		if (b.sizeMask != 0 || f.index.hasSize(entry.Size)) && selected.openAttempt(ctx, sampleCost) {
+			b.sampleBudget = selected
+			b.lookup = f.index.startLookup(entry.Key, entry.Size)
 		}
 	}
-	t.subject = f.index.addObject(entry.Object, &content{checksum: entry.Checksum})
-	if t.sampleBudget != nil {
-		f.index.claimMember(t.subject)
+	b.subject = f.index.addObject(entry.Object, &content{checksum: entry.Checksum})
+	if b.sampleBudget != nil {
+		f.index.claimMember(b.subject)
 	}
 }
 
-func (f *Finder) matchSample(ctx context.Context, t *deduplicationBatch) (*deduplicationBatch, error) {
-	if t.sampleBudget == nil {
-		return t, nil
+func (f *Finder) matchSample(ctx context.Context, b *deduplicationBatch) (*deduplicationBatch, error) {
+	if b.sampleBudget == nil {
+		return b, nil
 	}
-	sample, err := f.index.sampleMember(ctx, t.subject)
+	sample, err := f.index.sampleMember(ctx, b.subject)
 	if err != nil {
-		return t, ignoreUnreadable(err)
+		return b, ignoreUnreadable(err)
 	}
-	if t.earlier, err = t.lookup.findMatches(ctx, sample); err != nil {
+	if b.earlier, err = b.lookup.findMatches(ctx, sample); err != nil {
 		return nil, err
 	}
-	t.earlier = slices.DeleteFunc(t.earlier, func(other *sourceMember) bool { return other.Key >= t.subject.Key })
-	t.verified = make([][]*wire.VerifiedObject, len(f.Destinations))
-	request := &wire.MatchSampleRequest{Key: []byte(t.subject.Key), Size: int64(t.subject.Size), Sample: sample}
-	return t, pipeline.VisitIndexes(ctx, len(t.verified), len(t.verified), func(ctx context.Context, i int) (err error) {
-		if t.sizeMask&(1<<i) != 0 {
-			t.verified[i], err = f.Destinations[i].MatchSample(ctx, request)
+	b.earlier = slices.DeleteFunc(b.earlier, func(other *sourceMember) bool { return other.Key >= b.subject.Key })
+	b.verified = make([][]*wire.VerifiedObject, len(f.Destinations))
+	request := &wire.MatchSampleRequest{Key: []byte(b.subject.Key), Size: int64(b.subject.Size), Sample: sample}
+	return b, pipeline.VisitIndexes(ctx, len(b.verified), len(b.verified), func(ctx context.Context, i int) (err error) {
+		if b.sizeMask&(1<<i) != 0 {
+			b.verified[i], err = f.Destinations[i].MatchSample(ctx, request)
 		}
 		return err
 	})
 }
 
 func (f *Finder) admitHashes(
-	deduplicationBatches pipeline.Stream[*deduplicationBatch],
+	batches pipeline.Stream[*deduplicationBatch],
 ) pipeline.Stream[*deduplicationBatch] {
 	return func(ctx context.Context, emit func(*deduplicationBatch) error) error {
-		return deduplicationBatches(ctx, func(t *deduplicationBatch) error {
-			if t.hasMatch() && f.admitHash(ctx, t) {
-				t.sampleBudget.closeAttempt(matchCreditFactor * sampleCost)
-			} else if t.sampleBudget != nil {
-				t.sampleBudget.closeAttempt(0)
+		return batches(ctx, func(b *deduplicationBatch) error {
+			if b.hasMatch() && f.admitHash(ctx, b) {
+				b.sampleBudget.closeAttempt(matchCreditFactor * sampleCost)
+			} else if b.sampleBudget != nil {
+				b.sampleBudget.closeAttempt(0)
 			}
-			return emit(t)
+			return emit(b)
 		})
 	}
 }
 
 // admitHash counts the subject as reused until selectOrigins finds otherwise.
-func (f *Finder) admitHash(ctx context.Context, t *deduplicationBatch) bool {
-	size := t.subject.Size
-	for _, other := range t.earlier {
+func (f *Finder) admitHash(ctx context.Context, b *deduplicationBatch) bool {
+	size := b.subject.Size
+	for _, other := range b.earlier {
 		if !other.state.isHashClaimed {
 			size += other.Size
 		}
 	}
 	cost := float64(size) * hashCostPerByte
-	if !f.hasTime(f.hashedBytes+size, t.subject.Size) || !f.hashBudget.openAttempt(ctx, cost) {
+	if !f.hasTime(f.hashedBytes+size, b.subject.Size) || !f.hashBudget.openAttempt(ctx, cost) {
 		return false
 	}
-	t.hashCost = cost
+	b.hashCost = cost
 	f.hashedBytes += size
-	f.reusedBytes.Add(int64(t.subject.Size))
-	t.subject.state.isHashClaimed = true
-	for _, other := range t.earlier {
+	f.reusedBytes.Add(int64(b.subject.Size))
+	b.subject.state.isHashClaimed = true
+	for _, other := range b.earlier {
 		other.state.isHashClaimed = true
 	}
 	return true
@@ -324,12 +324,12 @@ func (f *Finder) hasTime(hashedBytes, gainedBytes units.Bytes) bool {
 	return f.Terms.GetRelativeHashRate() == 0 || float64(hashedBytes) <= f.Terms.GetRelativeHashRate()*savedBytes
 }
 
-func (f *Finder) hashMatches(ctx context.Context, t *deduplicationBatch) (*deduplicationBatch, error) {
-	if t.hashCost == 0 {
-		return t, nil
+func (f *Finder) hashMatches(ctx context.Context, b *deduplicationBatch) (*deduplicationBatch, error) {
+	if b.hashCost == 0 {
+		return b, nil
 	}
-	members := append([]*sourceMember{t.subject}, t.earlier...)
-	return t, pipeline.VisitIndexes(ctx, len(members), len(members), func(ctx context.Context, i int) error {
+	members := append([]*sourceMember{b.subject}, b.earlier...)
+	return b, pipeline.VisitIndexes(ctx, len(members), len(members), func(ctx context.Context, i int) error {
 		state := members[i].state
 		state.hashOnce.Do(func() {
 			if state.checksum == (checksum.Digest{}) {
@@ -343,43 +343,43 @@ func (f *Finder) hashMatches(ctx context.Context, t *deduplicationBatch) (*dedup
 	})
 }
 
-func (f *Finder) selectOrigins(t *deduplicationBatch) {
-	entry := t.getEntry()
+func (f *Finder) selectOrigins(b *deduplicationBatch) {
+	entry := b.getEntry()
 	origins := make([]manifest.Origin, len(f.Destinations))
 	for index := range bitmask.IterateIndexes(entry.SelectMask(decision.Publishing | decision.Recording)) {
-		origins[index] = manifest.Origin{Key: t.subject.Key, IsSent: entry.GetNeedMask()&(1<<index) != 0}
-		if origin := t.findOrigin(index); origin.Key != "" && origins[index].IsSent {
+		origins[index] = manifest.Origin{Key: b.subject.Key, IsSent: entry.GetNeedMask()&(1<<index) != 0}
+		if origin := b.findOrigin(index); origin.Key != "" && origins[index].IsSent {
 			origins[index] = origin
 			entry.Reuse(index, origin)
-			entry.Checksum = t.subject.state.checksum
+			entry.Checksum = b.subject.state.checksum
 		}
 	}
-	t.subject.state.origins = origins
-	if t.hashCost != 0 {
-		t.shareOrigins()
-		f.closeHashAttempt(t)
+	b.subject.state.origins = origins
+	if b.hashCost != 0 {
+		b.shareOrigins()
+		f.closeHashAttempt(b)
 	}
 }
 
 // shareOrigins passes the subject's origins to the earlier objects with its content, which later lookups find.
-func (t *deduplicationBatch) shareOrigins() {
-	for _, other := range t.earlier {
-		for index, origin := range t.subject.state.origins {
-			if other.state.checksum == t.subject.state.checksum && other.state.origins[index].Key == "" {
+func (b *deduplicationBatch) shareOrigins() {
+	for _, other := range b.earlier {
+		for index, origin := range b.subject.state.origins {
+			if other.state.checksum == b.subject.state.checksum && other.state.origins[index].Key == "" {
 				other.state.origins[index] = origin
 			}
 		}
 	}
 }
 
-func (f *Finder) closeHashAttempt(t *deduplicationBatch) {
-	switch entry := t.getEntry(); {
+func (f *Finder) closeHashAttempt(b *deduplicationBatch) {
+	switch entry := b.getEntry(); {
 	case entry.Origins != nil:
-		f.hashBudget.closeAttempt(matchCreditFactor * t.hashCost)
+		f.hashBudget.closeAttempt(matchCreditFactor * b.hashCost)
 	case f.mismatchCount < freeMismatchCount:
 		f.mismatchCount++
 		f.reusedBytes.Add(-int64(entry.Size))
-		f.hashBudget.closeAttempt(t.hashCost)
+		f.hashBudget.closeAttempt(b.hashCost)
 	default:
 		f.reusedBytes.Add(-int64(entry.Size))
 		f.hashBudget.closeAttempt(0)
@@ -387,17 +387,17 @@ func (f *Finder) closeHashAttempt(t *deduplicationBatch) {
 }
 
 // findOrigin returns a key that has the subject's checksum at a destination, or the zero value.
-func (t *deduplicationBatch) findOrigin(destinationIndex int) manifest.Origin {
-	if t.hashCost == 0 || t.subject.state.checksum == (checksum.Digest{}) {
+func (b *deduplicationBatch) findOrigin(destinationIndex int) manifest.Origin {
+	if b.hashCost == 0 || b.subject.state.checksum == (checksum.Digest{}) {
 		return manifest.Origin{}
 	}
-	digest := t.subject.state.checksum
-	for _, object := range t.verified[destinationIndex] {
+	digest := b.subject.state.checksum
+	for _, object := range b.verified[destinationIndex] {
 		if slices.Equal(object.GetChecksum(), digest[:]) {
 			return manifest.Origin{Key: string(object.GetKey())}
 		}
 	}
-	for _, other := range t.earlier {
+	for _, other := range b.earlier {
 		if origin := other.state.origins[destinationIndex]; other.state.checksum == digest && origin.Key != "" {
 			return origin
 		}

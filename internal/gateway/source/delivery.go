@@ -44,8 +44,8 @@ type delivery struct {
 	onFailure func(mask uint32)
 	ended     chan struct{}
 
-	// transmissions has one element per transmission. A later one lacks the objects that changed in between,
-	// and each destination may acknowledge any of them.
+	// transmissions is oldest first. A later one lacks the objects that changed in between, and each destination may
+	// acknowledge any of them.
 	transmissions []chunkContents
 
 	// pacer is nil unless the chunk is a paced pack. commitTime is the longest that a destination has reported.

@@ -68,7 +68,7 @@ func New(
 	}
 }
 
-// RestoreTasks limit records the segments of a restored gateway as assigned.
+// RestoreTasks marks the segments of a restored gateway as assigned.
 func (d *Dispatcher) RestoreTasks(g *fleet.Gateway) error {
 	for _, task := range g.Record.Tasks {
 		if segmentTask := task.GetSegment(); segmentTask != nil {

@@ -54,7 +54,7 @@ var storedStatuses = [...]wire.GatewayStatus{
 	Releasing: wire.GatewayStatus_GATEWAY_STATUS_RELEASING,
 }
 
-// UnrecordedCharge is a charge for a silent gateway that no spend limit record records yet. A rollback would undo it if
+// UnrecordedCharge is a charge for a silent gateway that no spend limit record holds yet. A rollback would undo it if
 // the gateway then confirmed the older records.
 type UnrecordedCharge struct {
 	// Amount is the part that the reported spend can omit.

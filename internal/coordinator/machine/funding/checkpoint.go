@@ -30,7 +30,7 @@ const (
 	limitRecordBackoffDivisor = 2
 	// waitingLimitRecordBackoffDivisor replaces it for a job that continues, or is done, once the limit record is written.
 	waitingLimitRecordBackoffDivisor = 20
-	// limitRecordBatchCount limit records are prepaid at once, and as many stay prepaid, so that a job can end at its cap.
+	// limitRecordBatchCount records are prepaid at once, and as many stay prepaid, so that a job can end at its cap.
 	limitRecordBatchCount = 8
 )
 
@@ -99,7 +99,7 @@ type Checkpoint struct {
 	// prepaidLimitRecordCount is not stored, so a rollback cannot use a prepaid limit record twice.
 	prepaidLimitRecordCount int
 	// HasFinalLimitRecord is set while one further limit record is prepaid, which only a terminal outcome may use. It is
-	// stored, because a rollback past that limit record finds the limit record.
+	// stored, because a rollback past that record finds it.
 	HasFinalLimitRecord bool
 	// CoversFinalLimitRecord means that the amount of the last limit record issued includes that further limit record.
 	CoversFinalLimitRecord bool
@@ -189,8 +189,7 @@ func (c *Checkpoint) BoundAttemptCost(start time.Time) units.Money {
 	return units.Money(1+duration/limitRecordRetryInterval) * c.limitRecordCharge.Cost
 }
 
-// ComputeMinCap returns the lowest cap that pays for the requests made so far, and for limitRecordCount further limit
-// records.
+// ComputeMinCap returns the lowest cap that pays for the requests made so far, and for limitRecordCount further ones.
 func (c *Checkpoint) ComputeMinCap(limitRecordCount int) units.Money {
 	if c.HasFinalLimitRecord {
 		limitRecordCount--

@@ -108,9 +108,9 @@ func (l *Ledger) Charge(amount units.Money) bool {
 	return true
 }
 
-// WithholdUpTo raises the committed amount to limitRecord, because lost records may have committed that much.
-func (l *Ledger) WithholdUpTo(limitRecord units.Money) {
-	l.unverified += max(limitRecord-l.SumCommitments(), 0)
+// WithholdUpTo raises the committed amount to limit, because lost records may have committed that much.
+func (l *Ledger) WithholdUpTo(limit units.Money) {
+	l.unverified += max(limit-l.SumCommitments(), 0)
 }
 
 // ReleaseUnverified frees the withheld amount, once no record is known to be lost.

@@ -130,7 +130,7 @@ func (d *Detector) isAwaitingGateways() bool {
 }
 
 // UpdateUnrecordedCharges omits from the reported spend the forfeits that a rollback could undo. None can once a limit
-// record records them, or once their gateways are stopped or past their leases, and so cannot confirm older records.
+// record holds them, or once their gateways are stopped or past their leases, and so cannot confirm older records.
 func (d *Detector) UpdateUnrecordedCharges(now time.Time) {
 	var unreported units.Money
 	for _, g := range d.fleet.Gateways() {

@@ -128,7 +128,7 @@ func (c *Cap) CoverForfeit() (isRaised bool) {
 	return true
 }
 
-// HideUnrecordedAmount removes a derived cap from view until a limit record records it, because a rollback would derive
+// HideUnrecordedAmount removes a derived cap from view until a limit record holds it, because a rollback would derive
 // another.
 func (c *Cap) HideUnrecordedAmount(view *hopcopyv1.Job) *hopcopyv1.Job {
 	if c.record.Job.Spec.MaxCostNanodollars == nil && c.checkpoint.Durable.MaxCost == 0 {
