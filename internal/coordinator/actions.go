@@ -29,11 +29,8 @@ func (l *leader) startActions(output machine.Output) {
 		})
 	}
 	for _, limitRecord := range output.LimitRecords {
-		l.startAction(
-			"write spend limit record",
-			limitRecord.Job.Id,
-			func(ctx context.Context) error { return l.writeSpendLimitRecord(ctx, limitRecord) },
-		)
+		l.startAction("write spend limit record", limitRecord.Job.Id,
+			func(ctx context.Context) error { return l.writeSpendLimitRecord(ctx, limitRecord) })
 	}
 	providerTimeout := machine.ProviderCallTimeout
 	if l.config.Machine.Rental.IsLeaseFinal {

@@ -85,10 +85,8 @@ func TestNewLeaderReadsNoLimitRecordOfAFinishedJob(t *testing.T) {
 	require.Eventually(t, func() bool {
 		limitRecords, err := f.leader.Load().work.readLimitRecords(ctx, lookupNoLimitRecord)
 		return err == nil &&
-			!slices.ContainsFunc(
-				limitRecords,
-				func(limitRecord *wire.SpendLimitRecord) bool { return limitRecord.Job.State.IsActive() },
-			)
+			!slices.ContainsFunc(limitRecords,
+				func(limitRecord *wire.SpendLimitRecord) bool { return limitRecord.Job.State.IsActive() })
 	}, time.Minute, time.Millisecond)
 	require.ErrorIs(t, endTerm(), context.Canceled)
 

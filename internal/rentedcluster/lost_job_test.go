@@ -43,11 +43,8 @@ func TestAmountsOfALostJobAgree(t *testing.T) {
 	require.Equal(t, limitRecord.Amount, job.GetBill().GetForfeitedNanodollars())
 	require.EqualValues(t, 4*units.Dollar,
 		max(job.MonthlySpentNanodollars[firstMonth], job.MonthlySpentNanodollars[hopcopyv1.FormatMonth(time.Now())]))
-	require.Greater(
-		t,
-		job.RequiredCostNanodollars,
-		limitRecord.Amount+limitRecord.RemainingCost+int64(computeRentalCost(minLifetime)),
-	)
+	require.Greater(t, job.RequiredCostNanodollars,
+		limitRecord.Amount+limitRecord.RemainingCost+int64(computeRentalCost(minLifetime)))
 	require.False(t, job.IsRequiredCostPartial)
 }
 

@@ -94,11 +94,8 @@ func TestNoMachineRentsACoordinatorDuringTheDeletionOfTheWorkBucket(t *testing.T
 	cleanup := f.startSuspendedCleanup()
 	require.Contains(t, f.second.RunCommand(f.Ctx, f.buildCopyArguments()...).Stderr, otherCleanupMessage)
 	require.Empty(t, f.cloud.ListVMs())
-	require.Contains(
-		t,
-		f.second.RunCommand(f.Ctx, "cleanup", "--work-bucket", "--discard-history").Stderr,
-		otherCleanupMessage,
-	)
+	require.Contains(t, f.second.RunCommand(f.Ctx, "cleanup", "--work-bucket", "--discard-history").Stderr,
+		otherCleanupMessage)
 
 	result := f.resumeCommand(cleanup)
 	require.Zero(t, result.ExitCode, result.Stderr)

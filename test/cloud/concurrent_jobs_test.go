@@ -120,10 +120,8 @@ func TestQueuedJobTakesOverTheVMsOfAFinishedJob(t *testing.T) {
 	}
 	require.NoError(t, bucketserver.CompareCopy(f.Ctx, f.rcloneEnvironment, f.locations[0], f.locations[1]))
 	f.WaitUntil("all VMs are deleted", func() bool { return len(f.listExistingVMs()) == 0 })
-	gatewayVMs := slices.DeleteFunc(
-		f.cloud.ListVMs(),
-		func(vm fakecloud.VM) bool { return !strings.HasPrefix(vm.Name, "gw-") },
-	)
+	gatewayVMs := slices.DeleteFunc(f.cloud.ListVMs(),
+		func(vm fakecloud.VM) bool { return !strings.HasPrefix(vm.Name, "gw-") })
 	require.Less(t, len(gatewayVMs), 4, "the source VM is passed on only if the first job finishes soon after it")
 	require.LessOrEqual(t, f.computeVMInvoice(), spentUSD)
 }

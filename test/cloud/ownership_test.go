@@ -113,11 +113,8 @@ func TestSecondConfigurationFileCannotDeleteTheWorkBucketOfTheFirst(t *testing.T
 	content, err := os.ReadFile(f.JoinPath(".config/hopcopy/hopcopy.conf"))
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(trialPath, content, 0o600))
-	require.Contains(
-		t,
-		f.RunCommand("cleanup", "--work-bucket", "--discard-history", "--config", trialPath).Stderr,
-		"share the cluster",
-	)
+	require.Contains(t, f.RunCommand("cleanup", "--work-bucket", "--discard-history", "--config", trialPath).Stderr,
+		"share the cluster")
 	require.Equal(t, buckets, f.runRclone("lsf", "s3:"))
 
 	require.NoError(t, os.Rename(trialPath, f.JoinPath(".config/hopcopy/hopcopy.conf.bak")))
@@ -163,8 +160,7 @@ func TestDestinationMayNotOverlapTheWorkStoreOfAnotherRegion(t *testing.T) {
 	requireRejected := func(flags ...string) {
 		for _, destination := range []string{"gs://bucket/state", "gs://bucket/state/work/inner"} {
 			arguments := []string{"cp", "s3://bucket/run42", destination, "--max-cost", "20", "--detach"}
-			result := f.RunCommand(append(arguments, flags...)...)
-			require.Equal(t, 2, result.ExitCode, result.Stderr)
+			result := f.RequireExitCode(2, append(arguments, flags...)...)
 			require.Contains(t, result.Stderr, "the work store")
 		}
 	}

@@ -207,7 +207,6 @@ func TestCopyReportsAJobThatEndedWhileItsMachineSlept(t *testing.T) {
 	require.NoError(t, process.Process.Signal(syscall.SIGSTOP))
 	f.WaitUntil("all VMs are deleted", func() bool { return len(f.listExistingVMs()) == 0 })
 	require.NoError(t, process.Process.Signal(syscall.SIGCONT))
-	job, err := harness.DecodeResult[harness.Job](process.WaitForResult(), 0)
-	require.NoError(t, err)
+	job := f.WaitForJob(process, 0)
 	f.requireDone(job)
 }

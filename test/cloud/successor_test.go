@@ -280,10 +280,8 @@ func TestCoordinatorThatWakesAfterATakeoverOnlyDeletesItself(t *testing.T) {
 	first := f.cloud.ListVMs()[0]
 	frozen.Store(&first)
 	thaw := f.cloud.FreezeVM(first.Name)
-	f.WaitUntil(
-		"the standby has taken over",
-		func() bool { return len(f.GetJob(job.ID).FindEvents("coordinator_lost")) > 0 },
-	)
+	f.WaitUntil("the standby has taken over",
+		func() bool { return len(f.GetJob(job.ID).FindEvents("coordinator_lost")) > 0 })
 	expectedVMs := f.listExistingVMs()[1:]
 	isAwake.Store(true)
 	thaw()
@@ -323,8 +321,7 @@ func TestAcknowledgedStopHoldsThroughATakeover(t *testing.T) {
 			}
 			f.cloud.DestroyVM(coordinators[0].Name)
 			releaseGate.open()
-			stopped, err := harness.DecodeResult[harness.Job](stopping.WaitForResult(), 0)
-			require.NoError(t, err)
+			stopped := f.WaitForJob(stopping, 0)
 			require.Equal(t, test.expectedState, stopped.State)
 			require.NotZero(t, attached.WaitForResult().ExitCode)
 			f.waitForNoVM()
@@ -416,8 +413,7 @@ func TestAttachedCopyRenewsCredentialsThatExpire(t *testing.T) {
 	process := f.StartCommand(f.buildCopyArguments("--json", "--strategy", "direct")...)
 	f.WaitUntil("the coordinator works after its first session has expired", hasRenewedRequest.Load)
 	finishGate.open()
-	job, err := harness.DecodeResult[harness.Job](process.WaitForResult(), 0)
-	require.NoError(t, err)
+	job := f.WaitForJob(process, 0)
 	f.requireDone(job)
 	require.Len(t, f.listCoordinators(), 2)
 }

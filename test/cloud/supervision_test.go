@@ -57,8 +57,7 @@ func TestMonthlyBudgetCoversAllSourceRegionsAndTheWebhookGetsEachOutcome(t *test
 
 	vmCount := len(f.cloud.ListVMs())
 	f.CLI.Environment = append(f.CLI.Environment, "HOPCOPY_MONTHLY_BUDGET=0.3")
-	result := f.RunCommand(f.buildCopyArguments()...)
-	require.Equal(t, harness.ExitRefused, result.ExitCode)
+	result := f.RequireExitCode(harness.ExitRefused, f.buildCopyArguments()...)
 	require.Contains(t, result.Stderr, "the monthly budget of $0.3000 does not cover")
 	requireEvents("done", "done", "refused")
 	require.Len(t, f.cloud.ListVMs(), vmCount)
@@ -99,8 +98,7 @@ func TestLostJobCountsAgainstTheMonthlyBudgetAndCanBeCanceledWithoutMoney(t *tes
 	require.Contains(t, f.RunCommand(f.buildCopyArguments()...).Stderr, "rented before the monthly budget")
 
 	f.applyToCoordinators((*fakecloud.Cloud).DestroyVM)
-	lost, err := harness.DecodeResult[harness.Job](process.WaitForResult(), harness.ExitPaused)
-	require.NoError(t, err)
+	lost := f.WaitForJob(process, harness.ExitPaused)
 	require.Empty(t, f.listExistingVMs())
 	require.Contains(t, f.RunCommand("cluster", "page").Stderr, "only while a job is active")
 	require.Empty(t, f.GetStatus().Nodes)
@@ -155,8 +153,7 @@ func TestMonthlyBudgetCoversAJobThatAnotherMachineRunsDuringARental(t *testing.T
 	other := f.WithCLI(f.buildSecondCLI()).RunJobCommand(0,
 		"cp", "gs://bucket/small", "gs://bucket/copy", "--max-cost", "20", "--strategy", "direct")
 	close(mayRent)
-	job, err := harness.DecodeResult[harness.Job](process.WaitForResult(), 0)
-	require.NoError(t, err)
+	job := f.WaitForJob(process, 0)
 	require.InDelta(t, 10-other.SpentUSD, job.MaxCostUSD, 0.001)
 }
 

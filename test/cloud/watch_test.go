@@ -41,10 +41,8 @@ func TestWatchRentsACoordinatorOnlyWhileARunIsInFlight(t *testing.T) {
 	waitForJobs(2)
 	f.runRclone("touch", "s3:bucket/run44/done")
 	f.WaitUntil("the third job has a gateway", func() bool {
-		return slices.ContainsFunc(
-			f.listExistingVMs(),
-			func(vm fakecloud.VM) bool { return strings.HasPrefix(vm.Name, "gw-") },
-		)
+		return slices.ContainsFunc(f.listExistingVMs(),
+			func(vm fakecloud.VM) bool { return strings.HasPrefix(vm.Name, "gw-") })
 	})
 	f.applyToCoordinators((*fakecloud.Cloud).DestroyVM)
 	waitForJobs(3)

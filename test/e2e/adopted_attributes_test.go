@@ -40,10 +40,8 @@ func TestCopyWhoseMetadataWasEditedIsKept(t *testing.T) {
 		require.Equal(t, expected, f.getStatuses(job, 1))
 	}
 	requireStatuses(0, map[string]string{"edited": "copied", "rewritten": "copied"})
-	require.NoError(
-		t,
-		b.direct.PutObject(f.Ctx, "copy/edited", content, map[string]string{"sample": "B7", "qc": "passed"}),
-	)
+	require.NoError(t,
+		b.direct.PutObject(f.Ctx, "copy/edited", content, map[string]string{"sample": "B7", "qc": "passed"}))
 	require.NoError(t, b.direct.PutObject(f.Ctx, "copy/rewritten", content, map[string]string{"sample": "B7"}))
 	requireStatuses(1, map[string]string{"edited": "failed", "rewritten": "adopted"})
 	requireStatuses(0, map[string]string{"edited": "copied", "rewritten": "unchanged"}, "--existing", "replace")

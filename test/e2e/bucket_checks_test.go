@@ -51,8 +51,7 @@ func TestTokenInAURLIsRejectedAndNotPrinted(t *testing.T) {
 		{"cp", sourceRegion + "=" + f.source, url, "--max-cost", "1", "--json"},
 		{"verify", url},
 	} {
-		result := f.RunCommand(arguments...)
-		require.Equal(t, 2, result.ExitCode, result.Stderr)
+		result := f.RequireExitCode(2, arguments...)
 		require.NotContains(t, result.Stdout+result.Stderr, "SECRET")
 		require.Contains(t, result.Stdout+result.Stderr, "AZURE_STORAGE_SAS_TOKEN")
 	}
@@ -62,8 +61,7 @@ func TestBucketOutageIsNotInvalidInput(t *testing.T) {
 	f := newFixture(t)
 	source := f.startProxiedBucket("s3")
 	source.SetHandler(func(e *bucketserver.Exchange) { e.Status = http.StatusServiceUnavailable })
-	result := f.RunCommand("cp", source.formatLocation("run"), "gcp:west="+f.destinations[0], "--max-cost", "1")
-	require.Equal(t, 1, result.ExitCode, result.Stderr)
+	result := f.RequireExitCode(1, "cp", source.formatLocation("run"), "gcp:west="+f.destinations[0], "--max-cost", "1")
 	require.Contains(t, result.Stderr, "temporarily")
 }
 

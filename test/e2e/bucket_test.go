@@ -122,8 +122,7 @@ func TestBucketKeysThatAreNotPathsFailByName(t *testing.T) {
 func TestBucketInAnotherRegionIsRefused(t *testing.T) {
 	f := newBucketFixture(t)
 	for _, location := range []string{"s3://data", "gs://data", "az://data"} {
-		result := f.RunCommand("cp", relayRegion+"="+location, sourceRegion+"="+f.source, "--max-cost", "1")
-		require.Equal(t, 2, result.ExitCode)
+		result := f.RequireExitCode(2, "cp", relayRegion+"="+location, sourceRegion+"="+f.source, "--max-cost", "1")
 		require.Contains(t, result.Stderr, `not in the declared "aws:relay"`)
 	}
 }
@@ -151,8 +150,7 @@ func TestEachKindOfBucketServesAsWorkStore(t *testing.T) {
 		require.NoError(t, dataset.CompareTrees(f.source, destination))
 		require.Contains(t, f.runRclone("lsf", "-R", scheme+":data/work"), job.ID)
 		for _, arguments := range [][]string{{"job", "report", job.ID}, {"cluster", "down"}} {
-			result := f.RunCommand(arguments...)
-			require.Zero(t, result.ExitCode, result.Stderr)
+			f.RequireExitCode(0, arguments...)
 		}
 	}
 }

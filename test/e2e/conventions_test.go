@@ -100,8 +100,7 @@ func TestLinksThatLeaveTheSourceAreReportedOrFollowed(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(workDirectory, "output"), []byte("content"), 0o644))
 	require.NoError(t, os.Symlink(filepath.Join(workDirectory, "output"), filepath.Join(f.source, "file")))
 	require.NoError(t, os.Symlink(workDirectory, filepath.Join(f.source, "directory")))
-	result := f.RunCommand(f.buildCopyArguments("--max-cost", "1")...)
-	require.Zero(t, result.ExitCode, result.Stderr)
+	result := f.RequireExitCode(0, f.buildCopyArguments("--max-cost", "1")...)
 	require.Regexp(t, `file.* leads outside the copy.*--copy-links`, result.Stdout)
 
 	f.destinations = []string{filepath.Join(t.TempDir(), "copy")}

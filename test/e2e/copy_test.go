@@ -150,14 +150,12 @@ func TestBadInputIsRejectedBeforeAnyProcessStarts(t *testing.T) {
 		"expected REGION=PATH":      {f.source, destination, "--max-cost", "1"},
 		"ftp":                       {source, "gcp:west=ftp://host/path", "--max-cost", "1"},
 	} {
-		result := f.RunCommand(append([]string{"cp"}, arguments...)...)
-		require.Equal(t, 2, result.ExitCode, result.Stderr)
+		result := f.RequireExitCode(2, append([]string{"cp"}, arguments...)...)
 		require.Contains(t, result.Stderr, expectedMessage)
 	}
 	f.writeSourceFile("regions.csv", []byte("region,provider\naws:source,aws\n"))
 	f.CLI.Flags = []string{"--profile", f.source}
-	result := f.RunCommand("cp", source, destination, "--max-cost", "1")
-	require.Equal(t, 2, result.ExitCode)
+	result := f.RequireExitCode(2, "cp", source, destination, "--max-cost", "1")
 	require.Contains(t, result.Stderr, "regions.csv")
 	require.NoDirExists(t, f.CLI.StateDirectory)
 }

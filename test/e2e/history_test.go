@@ -63,8 +63,7 @@ func TestSenderKeepsTheProofOfEachDelivery(t *testing.T) {
 
 	readReports := func() (reports []string) {
 		for _, job := range []harness.Job{first, second} {
-			result := f.RunCommand("job", "report", job.ID, "--format", "csv")
-			require.Zero(t, result.ExitCode, result.Stderr)
+			result := f.RequireExitCode(0, "job", "report", job.ID, "--format", "csv")
 			table, err := csv.NewReader(strings.NewReader(result.Stdout)).ReadAll()
 			require.NoError(t, err)
 			for _, row := range table[1:] {
@@ -92,11 +91,8 @@ func TestSenderKeepsTheProofOfEachDelivery(t *testing.T) {
 		"run/S1/old ghent " + second.ID + " deleted", "run/S1/old seoul " + second.ID + " deleted",
 		"run/S1/reads ghent " + first.ID + " copied", "run/S1/reads seoul " + first.ID + " copied",
 	}, f.listHistory("S1/"))
-	require.Equal(
-		t,
-		[]string{"run/S2/new ghent " + second.ID + " copied"},
-		f.listHistory("/run/S2/n*", "--since", "2020-01-01"),
-	)
+	require.Equal(t, []string{"run/S2/new ghent " + second.ID + " copied"},
+		f.listHistory("/run/S2/n*", "--since", "2020-01-01"))
 	require.Empty(t, f.listHistory("S2/", "--partner", "seoul"))
 	require.Empty(t, f.listHistory("**", "--since", "2200-01-01"))
 	require.Contains(t, f.RunCommand("history", "=*", "--format", "csv").Stdout, "\n'=run\\x1b[2J,ghent,")

@@ -50,8 +50,7 @@ func TestThirtyTwoDestinationsGetTheirSubsetsAlthoughAGatewayDies(t *testing.T) 
 		arguments = append(arguments, fmt.Sprint("d", index/8, "=", f.destinations[index]))
 	}
 	f.StartCluster()
-	refused := f.RunCommand(append(arguments, "d0="+t.TempDir())...)
-	require.Equal(t, 2, refused.ExitCode)
+	refused := f.RequireExitCode(2, append(arguments, "d0="+t.TempDir())...)
 	require.Contains(t, refused.Stderr, "the job has 33 destinations, expected 1 to 32")
 
 	job := f.RunJobCommand(0, append(arguments, "--detach")...)

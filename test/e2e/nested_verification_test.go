@@ -106,11 +106,8 @@ func TestVerifyAcceptsAFailedNestedDeliveryOnceTheRootHasCompleted(t *testing.T)
 	f.writeSourceKeys("run/reads")
 	pipePath := filepath.Join(f.source, "run/pipe")
 	require.NoError(t, syscall.Mkfifo(pipePath, 0o644))
-	f.copyLocations(
-		1,
-		sourceRegion+"="+filepath.Join(f.source, "run"),
-		destinationRegions[0]+"="+filepath.Join(root, "run"),
-	)
+	f.copyLocations(1, sourceRegion+"="+filepath.Join(f.source, "run"),
+		destinationRegions[0]+"="+filepath.Join(root, "run"))
 	require.False(t, harness.RequireDocument[nestedVerification](f, 1, "verify", root).Complete)
 	require.NoError(t, os.Remove(pipePath))
 	f.copySubdirectory(root, "")

@@ -11,17 +11,23 @@ import (
 	"github.com/hopcopy/hopcopy/test/harness"
 )
 
-func TestSentinelThatCannotBeWithdrawnFailsTheChangesBeforeAnyPayload(t *testing.T) {
-	f := newFixture(t)
+// startForbiddingPartner returns the bucket of the remote "partner", which answers 403 to method at path.
+func (f *fixture) startForbiddingPartner(method, path string) proxiedBucket {
 	_, bucket := f.startBucketServer("s3", "relay")
 	bucket.SetHandler(func(e *bucketserver.Exchange) {
-		if e.Request.Method == http.MethodDelete && e.Request.URL.Path == "/data/copy/sentinel" {
+		if e.Request.Method == method && e.Request.URL.Path == path {
 			e.Status = http.StatusForbidden
 		} else {
 			e.ForwardRequest()
 		}
 	})
 	f.writeRemotes(bucket.FormatRemoteSection("partner"))
+	return bucket
+}
+
+func TestSentinelThatCannotBeWithdrawnFailsTheChangesBeforeAnyPayload(t *testing.T) {
+	f := newFixture(t)
+	bucket := f.startForbiddingPartner(http.MethodDelete, "/data/copy/sentinel")
 	arguments := []string{sourceRegion + "=" + f.source, "partner:data/copy", "--publish-last", "sentinel"}
 	f.writeSourceKeys("first", "sentinel")
 	f.copyLocations(0, arguments...)
@@ -39,15 +45,7 @@ func TestSentinelThatCannotBeWithdrawnFailsTheChangesBeforeAnyPayload(t *testing
 
 func TestDryRunQuotesTheRestOfAPausedJob(t *testing.T) {
 	f := newFixture(t)
-	_, bucket := f.startBucketServer("s3", "relay")
-	bucket.SetHandler(func(e *bucketserver.Exchange) {
-		if e.Request.Method == http.MethodPut && e.Request.URL.Path == "/data/copy/second" {
-			e.Status = http.StatusForbidden
-		} else {
-			e.ForwardRequest()
-		}
-	})
-	f.writeRemotes(bucket.FormatRemoteSection("partner"))
+	bucket := f.startForbiddingPartner(http.MethodPut, "/data/copy/second")
 	arguments := []string{sourceRegion + "=" + f.source, "partner:data/copy", "--publish-last", "sentinel"}
 	f.writeSourceKeys("first", "sentinel")
 	f.StartCluster()

@@ -34,12 +34,10 @@ func TestBucketReportHasTheProvidersChecksumAndVerifyStatesItsCost(t *testing.T)
 	f := newBucketFixture(t)
 	f.writeSourceFile("check", []byte("123456789"))
 	job := f.runCopy(0, "--max-cost", "1")
-	result := f.RunCommand("job", "report", job.ID, "--format", "csv", "--provider-checksums")
-	require.Zero(t, result.ExitCode, result.Stderr)
+	result := f.RequireExitCode(0, "job", "report", job.ID, "--format", "csv", "--provider-checksums")
 	require.Contains(t, result.Stdout, "CRC32C:4waSgw==", "the check value of CRC-32C")
 	for _, destination := range f.destinations {
-		result := f.RunCommand("verify", destination, "--sizes-only")
-		require.Zero(t, result.ExitCode, result.Stderr)
+		result := f.RequireExitCode(0, "verify", destination, "--sizes-only")
 		require.Regexp(t, `A full read of 1 object \(9 B\) costs about \$0\.0`, result.Stderr)
 	}
 }

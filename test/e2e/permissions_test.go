@@ -36,8 +36,7 @@ func TestDirectoriesKeepGroupAndOtherPermissions(t *testing.T) {
 	require.NoError(t, os.Chmod(filepath.Join(existing, "private"), fs.ModeSticky|0o755))
 	require.NoError(t, os.Chmod(existing, 0o755))
 
-	result := f.RunCommand(f.buildCopyArguments("--max-cost", "1")...)
-	require.Zero(t, result.ExitCode, result.Stderr)
+	result := f.RequireExitCode(0, f.buildCopyArguments("--max-cost", "1")...)
 	for key, mode := range modes {
 		requireMode(t, mode, filepath.Join(f.destinations[0], key))
 	}
@@ -88,8 +87,7 @@ func TestRerunRemovesOnlyExposingBitsFromARootWhoseModeTheUserSet(t *testing.T) 
 	}
 	for _, step := range steps {
 		require.NoError(t, os.Chmod(f.source, step.source))
-		result := f.RunCommand(f.buildCopyArguments("--max-cost", "1")...)
-		require.Zero(t, result.ExitCode, result.Stderr)
+		f.RequireExitCode(0, f.buildCopyArguments("--max-cost", "1")...)
 		requireMode(t, step.expected, f.destinations[0])
 		requireMode(t, step.expectedForUser, f.destinations[1])
 	}
@@ -142,8 +140,7 @@ func TestHardLinkedCopiesWithAnotherTimeAreAdopted(t *testing.T) {
 func TestStateDirectoryInsideDestinationIsRejected(t *testing.T) {
 	f := newFixture(t)
 	f.CLI.StateDirectory = filepath.Join(f.destinations[1], "state")
-	result := f.RunCommand(f.buildCopyArguments("--max-cost", "1")...)
-	require.Equal(t, 2, result.ExitCode, result.Stderr)
+	result := f.RequireExitCode(2, f.buildCopyArguments("--max-cost", "1")...)
 	require.Contains(t, result.Stderr, "--state-dir")
 	require.NoDirExists(t, f.destinations[1])
 }

@@ -98,8 +98,7 @@ func TestReportFormatsKeepEveryKey(t *testing.T) {
 	keys = append(keys, "large", "link")
 	job := f.runCopy(0, "--max-cost", "1")
 	readReport := func(format string) string {
-		result := f.RunCommand("job", "report", job.ID, "--format", format, "--destination", destinationRegions[0])
-		require.Zero(t, result.ExitCode, result.Stderr)
+		result := f.RequireExitCode(0, "job", "report", job.ID, "--format", format, "--destination", destinationRegions[0])
 		require.True(t, format == "b3sum" || !strings.ContainsAny(result.Stdout, "\x1b\u009b\r"),
 			"control character in format %s", format)
 		return result.Stdout

@@ -116,11 +116,7 @@ func TestJobForADirectoryChangesNothingOutsideIt(t *testing.T) {
 		require.EqualValues(t, 4, verified.ObjectsVerified)
 	}
 	require.Contains(t, f.runCopy(2, "--max-cost", "1", "--directory", "run3").Reason, "none of the job's directories")
-	require.Equal(
-		t,
-		2,
-		f.RunCommand(f.buildCopyArguments("--max-cost", "1", "--directory", "../x")...).ExitCode,
-	)
+	require.Equal(t, 2, f.RunCommand(f.buildCopyArguments("--max-cost", "1", "--directory", "../x")...).ExitCode)
 }
 
 func TestJobForADirectoryFailsInsteadOfChangingItUnderASentinel(t *testing.T) {

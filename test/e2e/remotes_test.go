@@ -46,8 +46,7 @@ func (f *fixture) formatRestrictedRemote(server *bucketserver.Server, name, poli
 
 func (f *fixture) requireCopyError(expected string, arguments ...string) {
 	f.T.Helper()
-	result := f.RunCommand(append([]string{"cp", "--max-cost", "1"}, arguments...)...)
-	require.Equal(f.T, 2, result.ExitCode, result.Stderr)
+	result := f.RequireExitCode(2, append([]string{"cp", "--max-cost", "1"}, arguments...)...)
 	require.Contains(f.T, result.Stderr, expected)
 }
 
@@ -140,8 +139,7 @@ func TestQuoteNamesABucketWhoseRegionIsUnconfirmed(t *testing.T) {
 	f.startProxiedBucket("s3").putObjects(map[string][]byte{"key": []byte("content")})
 	container, _ := f.startBucketServer("az", "east")
 	f.writeRemotes("[partner]\nregion = east\nsas_url = " + container.IssueSASURL(t, "data", "rwdl"))
-	result := f.RunCommand("cp", "s3://data/run", "partner:data/run", "--max-cost", "1", "--dry-run")
-	require.Zero(t, result.ExitCode, result.Stderr)
+	result := f.RequireExitCode(0, "cp", "s3://data/run", "partner:data/run", "--max-cost", "1", "--dry-run")
 	require.Regexp(t, `assume that az://\S+ is in azure:east, which its credentials cannot confirm`, result.Stderr)
 	require.NotContains(t, result.Stderr, "assume that s3://")
 }

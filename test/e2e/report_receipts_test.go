@@ -30,8 +30,7 @@ func TestReportTellsApartTwoServersWithOneBucketName(t *testing.T) {
 		report := harness.RequireDocument[jobReport](f, 0, "job", "report", job.ID, "--destination", selector)
 		require.Len(t, report.Objects, expectedCount, selector)
 	}
-	ambiguous := f.RunCommand("job", "report", job.ID, "--destination", "s3://data/run")
-	require.Equal(t, 2, ambiguous.ExitCode)
+	ambiguous := f.RequireExitCode(2, "job", "report", job.ID, "--destination", "s3://data/run")
 	require.Contains(t, ambiguous.Stderr, "matches 2 destinations")
 	require.Regexp(t, `gcp:west +2 .*\ngcp:west +1 `, f.readOutput(0, "job", "report", job.ID))
 }

@@ -55,8 +55,7 @@ func TestGlobsSelectKeysAndSkipWhatCannotBeCopied(t *testing.T) {
 	require.NoError(t, os.Mkdir(filepath.Join(f.source, "lost+found"), 0))
 	flags := []string{"--max-cost", "1", "--exclude", "tmp/", "--exclude", "/lost+found", "--include", "*.{bam,bai}"}
 
-	quote := f.RunCommand(f.buildCopyArguments(append(flags, "--dry-run", "--json=false")...)...)
-	require.Zero(t, quote.ExitCode, quote.Stderr)
+	quote := f.RequireExitCode(0, f.buildCopyArguments(append(flags, "--dry-run", "--json=false")...)...)
 	require.Regexp(t, `(?s)2 objects.*Routes.*aws:source ->.*VMs.*Cost +\$`, quote.Stdout)
 	require.NoDirExists(t, f.destinations[0])
 
@@ -64,8 +63,7 @@ func TestGlobsSelectKeysAndSkipWhatCannotBeCopied(t *testing.T) {
 	f.requirePublishedFiles("a.bam", "lane/b.bai")
 	require.True(t, harness.RequireDocument[verification](f, 0, "verify", f.destinations[0]).Marker.Partial)
 
-	invalid := f.RunCommand(f.buildCopyArguments("--max-cost", "1", "--exclude", "[a")...)
-	require.Equal(t, 2, invalid.ExitCode)
+	invalid := f.RequireExitCode(2, f.buildCopyArguments("--max-cost", "1", "--exclude", "[a")...)
 	require.Contains(t, invalid.Stderr, `invalid glob "[a"`)
 }
 
@@ -148,8 +146,7 @@ func TestSentinelIsPublishedLastAndAnotherSelectionDoesNotAttach(t *testing.T) {
 	flags := []string{"--max-cost", "1", "--publish-last", "CopyComplete.txt"}
 	first := f.runCopy(0, append(flags, "--detach")...)
 
-	conflict := f.RunCommand(f.buildCopyArguments(append(flags, "--files-from", f.writeList("a\n"))...)...)
-	require.Equal(t, 1, conflict.ExitCode)
+	conflict := f.RequireExitCode(1, f.buildCopyArguments(append(flags, "--files-from", f.writeList("a\n"))...)...)
 	require.Contains(t, conflict.Stderr, first.ID+" has the same locations but a different --files-from")
 	require.Equal(t, first.ID, f.runCopy(0, append(flags, "--detach")...).ID)
 
@@ -179,8 +176,7 @@ func TestWorkStoreInsideTheSourceMustBeExcluded(t *testing.T) {
 	f := newFixture(t)
 	f.writeSourceKeys("a")
 	f.StartCluster("--work-store", filepath.Join(f.source, "work"))
-	rejected := f.RunCommand(f.buildCopyArguments("--max-cost", "1")...)
-	require.Equal(t, 1, rejected.ExitCode)
+	rejected := f.RequireExitCode(1, f.buildCopyArguments("--max-cost", "1")...)
 	require.Contains(t, rejected.Stderr, "is inside the source")
 
 	f.runCopy(0, "--max-cost", "1", "--exclude", "work/")

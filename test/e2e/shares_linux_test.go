@@ -14,8 +14,7 @@ func TestListedNamesWhoseLookupsFindNothingFailByName(t *testing.T) {
 	runInUserNamespace(t, 0, func(f *fixture) {
 		f.writeSourceKeys("intact", "missing-file", "missing-directory/file")
 		f.mountShare(f.source, &faultyShare{missingPrefix: "missing"})
-		result := f.RunCommand(f.buildCopyArguments("--max-cost", "1")...)
-		require.Equal(t, 1, result.ExitCode, result.Stderr)
+		result := f.RequireExitCode(1, f.buildCopyArguments("--max-cost", "1")...)
 		require.Contains(t, result.Stdout, `"missing-file"`)
 		require.Contains(t, result.Stdout, `"missing-directory/"`)
 		require.FileExists(t, filepath.Join(f.destinations[0], "intact"))
@@ -66,8 +65,7 @@ func TestDryRunFailsIfTheCopyCannotFit(t *testing.T) {
 		}
 		remount := f.mountDestination(10 * units.MB)
 		f.destinations[1] = filepath.Join(f.destinations[1], "missing/copy")
-		result := f.RunCommand(f.buildCopyArguments("--max-cost", "1", "--dry-run")...)
-		require.Equal(t, 1, result.ExitCode, result.Stderr)
+		result := f.RequireExitCode(1, f.buildCopyArguments("--max-cost", "1", "--dry-run")...)
 		require.Contains(t, result.Stdout, "cannot fit: destination 2 has 10 MB free, and needs 12 MB")
 		remount(0, 20*units.MB)
 		f.runCopy(0, "--max-cost", "1", "--dry-run")

@@ -81,8 +81,7 @@ func TestLocalClusterAppliesTheBudgetOfTheEnvironmentAndTheConfigurationFile(t *
 
 	f.StartCluster()
 	f.CLI.Environment = []string{lowBudget}
-	rejected := f.RunCommand(f.buildCopyArguments("--max-cost=1")...)
-	require.Equal(t, 2, rejected.ExitCode)
+	rejected := f.RequireExitCode(2, f.buildCopyArguments("--max-cost=1")...)
 	require.Regexp(t, "HOPCOPY_MONTHLY_BUDGET is .*cluster down", rejected.Stderr)
 	jobs := f.ListJobs()
 	require.Len(t, jobs, 1)
@@ -116,8 +115,7 @@ func TestLocalClusterCallsTheConfiguredWebhookBeforeItStops(t *testing.T) {
 	f.CLI.Environment = nil
 	f.StartCluster()
 	f.CLI.Environment = []string{"HOPCOPY_WEBHOOK=" + server.URL}
-	result := f.RunCommand(f.buildCopyArguments("--max-cost=1")...)
-	require.Zero(t, result.ExitCode)
+	result := f.RequireExitCode(0, f.buildCopyArguments("--max-cost=1")...)
 	require.Contains(t, result.Stderr, "HOPCOPY_WEBHOOK is ignored")
 }
 
@@ -128,8 +126,7 @@ func TestLocalClusterReportsTheCoordinatorSettingsThatItDoesNotApply(t *testing.
 		"HOPCOPY_ALLOW_REGION": 2, "HOPCOPY_DENY_REGION": 2, "HOPCOPY_WORK_STORE": 0,
 	} {
 		f.CLI.Environment = []string{variable + "=value"}
-		result := f.RunCommand(f.buildCopyArguments("--max-cost=1")...)
-		require.Equal(t, expectedExitCode, result.ExitCode, result.Stderr)
+		result := f.RequireExitCode(expectedExitCode, f.buildCopyArguments("--max-cost=1")...)
 		require.Contains(t, result.Stderr, variable)
 	}
 }

@@ -107,8 +107,7 @@ func TestObjectWithoutARecordComesFromTheSource(t *testing.T) {
 		"matches 0 destinations": {"--supplier", f.source},
 		"cannot be combined":     {"--supplier", f.supplier, "--deliver-once"},
 	} {
-		result := f.RunCommand(f.buildCopyArguments(append(flags, "--max-cost", "1")...)...)
-		require.Equal(t, 2, result.ExitCode)
+		result := f.RequireExitCode(2, f.buildCopyArguments(append(flags, "--max-cost", "1")...)...)
 		require.Contains(t, result.Stderr, expected)
 	}
 	result := f.RunCommand(f.buildCopyArguments("--supplier", f.supplier, "--max-cost", "1", "--dry-run")...)

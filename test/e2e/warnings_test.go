@@ -25,7 +25,6 @@ func TestCommandReportsThatItWaitsForTheStartLock(t *testing.T) {
 func TestSourceThatIsAnUnfinishedCopyCausesAWarning(t *testing.T) {
 	f := newFixture(t)
 	f.writeSourceFile(".hopcopy/owner.json", []byte(`{"format_version": 1, "job_id": "job-1"}`))
-	result := f.RunCommand(f.buildCopyArguments("--max-cost", "1")...)
-	require.Zero(t, result.ExitCode, result.Stderr)
+	result := f.RequireExitCode(0, f.buildCopyArguments("--max-cost", "1")...)
 	require.Contains(t, result.Stderr, "destination of an unfinished job")
 }

@@ -45,8 +45,7 @@ func TestWatchNeedsABudgetAndASentinel(t *testing.T) {
 		`watch = "1m"`:                     "need --publish-last",
 		watchFlagLines + "\ndetach = true": "cannot be combined with --detach",
 	} {
-		result := f.RunCommand("cp", "--delivery", f.writeDeliveryFile(flagLines, `["+ **"]`))
-		require.Equal(t, 2, result.ExitCode)
+		result := f.RequireExitCode(2, "cp", "--delivery", f.writeDeliveryFile(flagLines, `["+ **"]`))
 		require.Contains(t, result.Stderr, expected)
 	}
 }

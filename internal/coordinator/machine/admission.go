@@ -120,10 +120,8 @@ func computeSafeCap(j *job, result PlanResult) units.Money {
 	if result.ReplacementCap == 0 || j.getSpec().DryRun || j.record.HasDifferingCopies {
 		return 0
 	}
-	return min(
-		result.ReplacementCap+result.Quote.Cost.Total()+buildRestartCostModel(j).EstimateListingCost(),
-		units.MaxMoney,
-	)
+	return min(result.ReplacementCap+result.Quote.Cost.Total()+buildRestartCostModel(j).EstimateListingCost(),
+		units.MaxMoney)
 }
 
 // compareCopiesFirst starts a listing that compares every copy if the job cannot have safeCap, and reports whether it did.
@@ -131,11 +129,8 @@ func compareCopiesFirst(j *job, safeCap units.Money) bool {
 	if safeCap <= j.cap.GetAmount() {
 		return false
 	}
-	j.AddEvent(
-		"relisting",
-		"listing again to compare all copies in place, because replacing them would need a cap of %v",
-		safeCap,
-	)
+	j.AddEvent("relisting", "listing again to compare all copies in place, because replacing them would need a cap of %v",
+		safeCap)
 	j.record.HasDifferingCopies = true
 	j.record.Job.Plan = nil
 	listAgain(j, false)
@@ -167,11 +162,8 @@ func admitJob(j *job, admitted *quote.Quote, safeCap units.Money) {
 		impliedCap := max(admitted.MaxCost, j.ledger.Committed(), minCap, safeCap)
 		if impliedCap > j.cap.ComputeBudgetLimit() {
 			record.Job.RequiredCostNanodollars = int64(impliedCap)
-			j.end(
-				stateRefused,
-				causeMonthlyBudget,
-				fmt.Sprintf("%s, and the job needs %v", j.cap.DescribeBudgetLimit(), impliedCap),
-			)
+			j.end(stateRefused, causeMonthlyBudget,
+				fmt.Sprintf("%s, and the job needs %v", j.cap.DescribeBudgetLimit(), impliedCap))
 			return
 		}
 		j.cap.SetDerivedAmount(impliedCap)
@@ -217,11 +209,7 @@ func stopUnplannableJob(j *job, err error) {
 	case !j.record.IsAdmitted:
 		j.record.Job.RequiredCostNanodollars = int64(refusal.MinCost)
 		j.record.Job.MaxThroughputGbps = float64(refusal.MaxThroughput)
-		j.end(
-			stateRefused,
-			selectCause(refusal.IsCapTooLow),
-			refusal.Reason+describeCompetitor(j),
-		)
+		j.end(stateRefused, selectCause(refusal.IsCapTooLow), refusal.Reason+describeCompetitor(j))
 	case replan.IsUnreachable(err):
 		j.pause(causeOther, refusal.Reason)
 	default:

@@ -302,11 +302,8 @@ func (c *controller) chooseTargets() map[string]int {
 	maps.DeleteFunc(targets, func(region string, _ int) bool {
 		return !spec.IsEndpointRegion(region) && !isRegionAllowed(j, region)
 	})
-	c.separation.RaiseTargets(
-		targets,
-		j.budget.RemainingTime,
-		func(region string) int { return countAvailableVMs(j, region) },
-	)
+	c.separation.RaiseTargets(targets, j.budget.RemainingTime,
+		func(region string) int { return countAvailableVMs(j, region) })
 	canRelay := func(region string) bool {
 		return spec.Strategy != string(solver.Direct) && isRegionAllowed(j, region) &&
 			j.fleet.Regions.LimitVMs(region, countAvailableVMs(j, region)) > 0

@@ -44,10 +44,7 @@ func attributeRecordedSpend(j *job, limitRecord *wire.SpendLimitRecord) {
 	limitRecordTime := limitRecord.Job.SubmitTime.AsTime().Add(units.ConvertSeconds(limitRecord.Job.ElapsedSeconds))
 	if limitRecord.Job.State.IsActive() &&
 		hopcopyv1.FormatMonth(limitRecordTime) < hopcopyv1.FormatMonth(j.cluster.clock.Now()) {
-		j.cap.CarryCost(
-			j.cap.AttributeEarlierSpend(limitRecordTime),
-			limitRecordTime,
-			limitRecordTime.Add(maxLimitRecordLifetime),
-		)
+		j.cap.CarryCost(j.cap.AttributeEarlierSpend(limitRecordTime), limitRecordTime,
+			limitRecordTime.Add(maxLimitRecordLifetime))
 	}
 }

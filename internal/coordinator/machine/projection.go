@@ -173,8 +173,6 @@ func computeRequiredBudget(j *job, insufficientBudget units.Money) units.Money {
 	if j.isVerification() {
 		required = computeVerifyBudget(j)
 	}
-	return max(
-		required,
-		min(insufficientBudget, j.cap.GetAmount()-j.ledger.Settled())+j.pricing.ComputeMinBudget(j.getSpec()),
-	)
+	return max(required,
+		min(insufficientBudget, j.cap.GetAmount()-j.ledger.Settled())+j.pricing.ComputeMinBudget(j.getSpec()))
 }

@@ -135,10 +135,8 @@ func (p *providerView) trackInheritedOrphans(isListed map[string]bool) {
 	if len(p.inheritedOrphanIDs) == 0 {
 		return
 	}
-	p.inheritedOrphanIDs = slices.DeleteFunc(
-		p.inheritedOrphanIDs,
-		func(id string) bool { return !isListed[provision.GetVMName(id)] },
-	)
+	p.inheritedOrphanIDs = slices.DeleteFunc(p.inheritedOrphanIDs,
+		func(id string) bool { return !isListed[provision.GetVMName(id)] })
 	if len(p.inheritedOrphanIDs) == 0 {
 		for _, j := range p.table.listActiveJobs() {
 			j.fleet.Regions.ForgetShortages()

@@ -53,12 +53,8 @@ func replaceCorruptLimitRecord(j *job, sequence uint64) *wire.SpendLimitRecord {
 	if sequence <= j.checkpoint.Sequence {
 		return nil
 	}
-	return buildLimitRecord(
-		j,
-		sequence,
-		max(units.Money(j.record.Job.MaxCostNanodollars), j.checkpoint.Amount),
-		buildView(j),
-	)
+	return buildLimitRecord(j, sequence, max(units.Money(j.record.Job.MaxCostNanodollars), j.checkpoint.Amount),
+		buildView(j))
 }
 
 // rebuildFromLimitRecord replaces records that are older than limitRecord, or missing. The whole limit record counts as
@@ -86,11 +82,8 @@ func rebuildFromLimitRecord(j *job, limitRecord *wire.SpendLimitRecord) {
 	j.checkpoint.Amount = units.Money(limitRecord.Amount)
 	j.checkpoint.HasFinalLimitRecord = limitRecord.HasFinalLimitRecord
 	if limitRecord.Job.State.IsTerminal() { // A finished job spends no more, so limitRecord remains valid.
-		j.checkpoint.RestoreLimitRecord(
-			limitRecord.Sequence,
-			units.Money(limitRecord.Amount),
-			summarizeForLimitRecord(limitRecord),
-		)
+		j.checkpoint.RestoreLimitRecord(limitRecord.Sequence, units.Money(limitRecord.Amount),
+			summarizeForLimitRecord(limitRecord))
 	} else {
 		j.checkpoint.RequireLimitRecord()
 	}

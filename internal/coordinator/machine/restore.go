@@ -59,10 +59,8 @@ func (m *Machine) restoreRecord(j *job, record *wire.Record) error {
 
 // newJobForLimitRecord returns the job of a limit record whose records are lost, for compareWithLimitRecord.
 func newJobForLimitRecord(c *cluster, limitRecord *wire.SpendLimitRecord) *job {
-	return newJob(
-		c,
-		&wire.JobRecord{Job: &hopcopyv1.Job{Id: limitRecord.Job.Id, Spec: limitRecord.Job.Spec, Bill: &hopcopyv1.Bill{}}},
-	)
+	return newJob(c,
+		&wire.JobRecord{Job: &hopcopyv1.Job{Id: limitRecord.Job.Id, Spec: limitRecord.Job.Spec, Bill: &hopcopyv1.Bill{}}})
 }
 
 // FinishRestore compares the restored records with limitRecords, the newest of each job in the work store. A limit

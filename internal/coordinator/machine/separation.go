@@ -51,11 +51,8 @@ func (c *controller) updateSeparation() {
 
 // awaitUnlisted lists again, with all destinations, because the cap does not cover a full copy to the unlisted ones.
 func awaitUnlisted(j *job, requiredCap units.Money) {
-	j.AddEvent(
-		"waiting",
-		"all destinations wait for one that could not be listed; %s",
-		separation.DescribeRequiredCap(requiredCap),
-	)
+	j.AddEvent("waiting", "all destinations wait for one that could not be listed; %s",
+		separation.DescribeRequiredCap(requiredCap))
 	j.record.ListsAllDestinations = true
 	carryOverDeferredCost(j)
 	listAgain(j, j.record.IsAdmitted && j.record.StateLoss == "")

@@ -43,12 +43,8 @@ func TestCapThatIsLoweredDuringALimitRecordWriteIsNotAcknowledgedByThatLimitReco
 	s.RestoreBackup(map[string][]byte{})
 	s.WorkStoreHungUntil = time.Time{}
 	s.RunUntil(func() bool { return s.Machine != nil && s.Jobs[s.id].MaxCostNanodollars == oldCap })
-	require.ErrorIs(
-		t,
-		s.Machine.ResumeJob(s.id, &loweredCap),
-		machine.ErrConflict,
-		"the limit record's amount is forfeited",
-	)
+	require.ErrorIs(t, s.Machine.ResumeJob(s.id, &loweredCap), machine.ErrConflict,
+		"the limit record's amount is forfeited")
 
 	// The lowest cap that is accepted now holds through a second loss of state.
 	loweredCap = s.Jobs[s.id].CommittedNanodollars

@@ -31,10 +31,8 @@ func buildSnapshot(j *job, isProvisional bool) Snapshot {
 	if j.hasUnrecordedCommand() { // A loss of the replicated state would undo a lower cap.
 		view.MaxCostNanodollars = max(view.MaxCostNanodollars, int64(j.checkpoint.Durable.MaxCost))
 	}
-	nodes := status.ListNodes(
-		j.id,
-		slices.DeleteFunc(slices.Clone(j.fleet.Gateways()), (*fleet.Gateway).IsKeptForAnotherJob),
-	)
+	nodes := status.ListNodes(j.id,
+		slices.DeleteFunc(slices.Clone(j.fleet.Gateways()), (*fleet.Gateway).IsKeptForAnotherJob))
 	commands := CommandStatus{
 		Count: j.record.CommandCount, RecordedCount: j.checkpoint.Durable.CommandCount,
 		LimitRecordFailure: j.checkpoint.GetCurrentFailure(j.record.Outcome),

@@ -125,10 +125,8 @@ func listFloorVMs(j *job) map[string]int {
 	counts := j.record.Job.AdmittedPlan.CountVMsByRegion()
 	if target := j.controller.planner.Target(); target != nil && j.record.Phase == phaseCopy {
 		// A region that supplies too few VMs has lowered the target, but the floor still needs them.
-		maps.DeleteFunc(
-			counts,
-			func(region string, count int) bool { return j.fleet.Regions.LimitVMs(region, count) == count },
-		)
+		maps.DeleteFunc(counts,
+			func(region string, count int) bool { return j.fleet.Regions.LimitVMs(region, count) == count })
 		for region, count := range target.VMs {
 			counts[region] = max(counts[region], count)
 		}

@@ -163,11 +163,8 @@ func TestTransferSurvivesRepeatedDeathsAndMessageLoss(t *testing.T) {
 	killRandom := rand.New(rand.NewPCG(2, 2))
 	w.interceptMessages("west",
 		func(*wire.OverlayMessage) int { return []int{0, 1, 1, 1, 1, 1, 2, 2}[messageRandom.IntN(8)] })
-	w.publishRoutes(
-		newRoute(0.05, 0b11, "source>relay>east>west"),
-		newRoute(0.03, 0b11, "source>west>east"),
-		newRoute(0.02, 0b11, "source>relay>west", "source>east"),
-	)
+	w.publishRoutes(newRoute(0.05, 0b11, "source>relay>east>west"), newRoute(0.03, 0b11, "source>west>east"),
+		newRoute(0.02, 0b11, "source>relay>west", "source>east"))
 	transfer := w.startTransfer("source-1", 0b11, chunkCount)
 	incarnations := map[string]int{}
 	for killIndex := range killCount {

@@ -108,10 +108,7 @@ func (c *linkChecker) isOwnDestination(ctx context.Context, directory string) bo
 	}
 	defer opened.Close()
 	// The record of this job is intact and readable by all users.
-	owner, _ := receipt.ReadOwnerRecord(
-		ctx,
-		opened,
-		receipt.FormatOwnerName(c.JobID, c.matcher.GetDirectories().IsWholeRoot()),
-	)
+	owner, _ := receipt.ReadOwnerRecord(ctx, opened,
+		receipt.FormatOwnerName(c.JobID, c.matcher.GetDirectories().IsWholeRoot()))
 	return owner != nil && owner.JobID == c.JobID
 }

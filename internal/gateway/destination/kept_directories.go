@@ -16,10 +16,8 @@ import (
 func (d *Destination) protectDirectories(
 	ctx context.Context, target store.Store, pass *wire.Pass, r *receiptUpdater, segment manifest.Segment,
 ) (err error) {
-	deletesCopies := slices.ContainsFunc(
-		segment.Entries,
-		func(entry manifest.Entry) bool { return entry.GetMask(decision.Delete) != 0 },
-	)
+	deletesCopies := slices.ContainsFunc(segment.Entries,
+		func(entry manifest.Entry) bool { return entry.GetMask(decision.Delete) != 0 })
 	if segment.IsWithdrawal {
 		r.lockedDirectories, err = d.getLockedDirectories(ctx, target, pass, segment.Depth)
 	} else if deletesCopies {

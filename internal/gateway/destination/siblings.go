@@ -198,10 +198,8 @@ func (w *siblingWithdrawer) withdrawSentinels(ctx context.Context, receipts []re
 			}
 			return err
 		})
-		tombstones := slices.DeleteFunc(
-			slices.Clone(receipts),
-			func(r receipt.Receipt) bool { return !r.State.IsTombstone() },
-		)
+		tombstones := slices.DeleteFunc(slices.Clone(receipts),
+			func(r receipt.Receipt) bool { return !r.State.IsTombstone() })
 		if err != nil || len(tombstones) == 0 {
 			return err
 		}

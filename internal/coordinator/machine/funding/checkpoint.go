@@ -37,10 +37,8 @@ const (
 // ErrLimitRecordUnaffordable means that the cap does not cover another write to the work store.
 var ErrLimitRecordUnaffordable = errors.New("the cap does not cover another write to the work store")
 
-var errLimitRecordStalled = fmt.Errorf(
-	"the write of a spend limit record has not returned within %v",
-	limitRecordStallTimeout,
-)
+var errLimitRecordStalled = fmt.Errorf("the write of a spend limit record has not returned within %v",
+	limitRecordStallTimeout)
 
 // Summary is the part of a job whose change calls for a new limit record.
 type Summary struct {

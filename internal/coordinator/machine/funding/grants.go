@@ -125,12 +125,9 @@ func (g grant) computeTargetBalance(share float64) units.Money {
 		smallest += b.pricing.GetRegion(g.Region).ComputeStoreCost(0, minBalanceRequestCount, 0)
 	}
 	slack := policy.Clamp(b.MaxForfeit, 0, b.Slack)
-	balance := max(
-		min(preferred, slack.Scale(balanceSlackShare*share)),
+	balance := max(min(preferred, slack.Scale(balanceSlackShare*share)),
 		min(smallest, slack.Scale(balanceSlackShare/float64(2*len(b.fleet.Gateways())))),
-		g.observedRate.ComputeCost(topUpLatency),
-		allowance,
-	)
+		g.observedRate.ComputeCost(topUpLatency), allowance)
 	// Bursts and commit latencies that have blocked the gateway call for more.
 	growth := min(1+growthPerStall*g.CountStalls(), maxGrowth)
 	return policy.Clamp(slack.Scale(grownSlackShare), balance, balance.Scale(growth))

@@ -32,9 +32,7 @@ func findRelation(outer, inner target) relation {
 	if !isInside {
 		return findRelation(inner, outer)
 	}
-	outerRange, innerRange := selection.GetDirectories(
-		outer.spec.Selection,
-	), selection.GetDirectories(
+	outerRange, innerRange := selection.GetDirectories(outer.spec.Selection), selection.GetDirectories(
 		inner.spec.Selection,
 	)
 	isWholeRoot := outerRange.IsWholeRoot() && innerRange.IsWholeRoot()
