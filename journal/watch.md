@@ -21,6 +21,7 @@ delivered runs it makes four requests to the source, and none to the cluster.
 
 The first version had a file for each filter, and only added to it. A tester narrowed a filter, ran `--delete-excluded` and restored the filter:
 the old file still listed the run, which never came back. Now a job under another filter, or one that may have deleted, removes its directories.
+That let an outdated file undo a withdrawal, so [the restored filter now needs a flag](withdrawn-keys.md).
 A deletion is missed only if the cluster prunes its job before any watch has read it.
 
 ## Money

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,7 +23,7 @@ type deliveryFlags struct {
 	minAge                          time.Duration
 	copiesLinks, confirmsMounts     bool
 	existing, archived, restoreTier string
-	filters                         []string
+	filters, resendTargets          []string
 }
 
 func addDeliveryFlags(command *cobra.Command) *deliveryFlags {
@@ -33,7 +34,14 @@ func addDeliveryFlags(command *cobra.Command) *deliveryFlags {
 	flags.BoolVar(&f.deletesRemoved, "delete", false,
 		"delete the unmodified copies that were delivered from this source and that it no longer has")
 	flags.BoolVar(&f.deletesExcluded, "delete-excluded", false,
-		"with --delete: also delete the unmodified copies that the globs or a destination's filter exclude")
+		"with --delete: also delete the unmodified copies that the globs or a destination's filter exclude, "+
+			"and refuse later jobs that could send those keys there")
+	flags.StringArrayVar(
+		&f.resendTargets,
+		"resend-withdrawn",
+		nil,
+		"once: let this `partner`, or the destination with this index, get what --delete-excluded has excluded there (repeatable)",
+	)
 	flags.BoolVar(&f.confirmsMounts, "confirm-mounts", false,
 		"with --delete, once, if a warning asks for it: state that every file system of the source is mounted")
 	addDurationFlag(flags, &f.minAge, "min-age",
@@ -69,6 +77,11 @@ func (f *deliveryFlags) applyFlags(ctx context.Context, spec *hopcopyv1.JobSpec)
 	if !isValid {
 		return fmt.Errorf("--existing is %q, expected update, replace, skip or fail", f.existing)
 	}
+	for _, target := range f.resendTargets {
+		if err := allowWithdrawnKeys(spec.Destinations, target); err != nil {
+			return err
+		}
+	}
 	for _, filter := range f.filters {
 		if err := applyDestinationFilter(ctx, spec.Destinations, filter); err != nil {
 			return fmt.Errorf("--destination-filter %s: %w", filter, err)
@@ -93,6 +106,17 @@ func (f *deliveryFlags) applyArchivedFlags(selected *hopcopyv1.Selection) error 
 		return fmt.Errorf("--restore-tier is %q, expected bulk or standard", f.restoreTier)
 	}
 	return nil
+}
+
+func allowWithdrawnKeys(destinations []*hopcopyv1.Location, target string) error {
+	for index, destination := range destinations {
+		if target == cmp.Or(destination.GetPartner(), strconv.Itoa(index+1)) {
+			destination.ResendsWithdrawn = true
+			return nil
+		}
+	}
+	return fmt.Errorf("--resend-withdrawn is %q, expected a partner's name or, without --delivery, an index from 1 to %d",
+		target, len(destinations))
 }
 
 func applyDestinationFilter(ctx context.Context, destinations []*hopcopyv1.Location, filter string) error {

@@ -81,6 +81,8 @@ func lookupFileFlag(flags *pflag.FlagSet, fileFlag deliveryfile.Flag) (*pflag.Fl
 	switch {
 	case flag == nil || slices.Contains([]string{"delivery", "destination-filter", "help"}, flag.Name):
 		return nil, fmt.Errorf("unknown key %q, expected source, partners or a flag of cp, such as max_cost", key)
+	case flag.Name == "resend-withdrawn":
+		return nil, fmt.Errorf("%s would also undo later withdrawals; pass --resend-withdrawn to one command instead", key)
 	case strings.Contains(key, "-"):
 		return nil, fmt.Errorf("unknown key %q; write %s", key, strings.ReplaceAll(key, "-", "_"))
 	case fileFlag.IsBoolean && flag.NoOptDefVal == "":

@@ -62,5 +62,5 @@ func TestEveryFlagOfCopyHasAKeyInTheDeliveryFile(t *testing.T) {
 			rejected = append(rejected, flag.Name)
 		}
 	})
-	require.Equal(t, []string{"delivery", "destination-filter"}, rejected)
+	require.Equal(t, []string{"delivery", "destination-filter", "resend-withdrawn"}, rejected)
 }

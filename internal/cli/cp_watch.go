@@ -60,7 +60,7 @@ func (f *watchFlags) applyFlags(command *cobra.Command, spec *hopcopyv1.JobSpec)
 	case f.maxDepth < 1 || f.maxDepth > maxWatchDepth:
 		return false, fmt.Errorf("--watch-depth is %d, expected 1 to %d", f.maxDepth, maxWatchDepth)
 	}
-	for _, name := range []string{"detach", "directory", "files-from", "checksums", "confirm-mounts"} {
+	for _, name := range []string{"detach", "directory", "files-from", "checksums", "confirm-mounts", "resend-withdrawn"} {
 		if flag := command.Flags().Lookup(name); flag.Changed && flag.Value.String() != "false" {
 			return false, fmt.Errorf("--watch cannot be combined with --%s; add --watch 0 to run one job", name)
 		}

@@ -94,18 +94,20 @@ func TestWithdrawalFromABucketIsInTheSendersRecord(t *testing.T) {
 	f := newFixture(t)
 	source, b := f.startProxiedBucket("s3"), f.startProxiedBucket("az")
 	source.putObjects(map[string][]byte{"run1/S1/reads": []byte("first"), "run1/S2/reads": []byte("second")})
-	deliver := func(filter string, flags ...string) harness.Job {
+	deliver := func(expectedExitCode int, filter string, flags ...string) harness.Job {
 		path := f.writeList(fmt.Sprintf("source = %q\n[partners.seoul]\ndestination = %q\nfilter = [%s]\n",
 			source.formatLocation("run"), b.formatLocation("copy"), filter))
-		return f.copyLocations(0, append(flags, "--delivery", path)...)
+		return f.copyLocations(expectedExitCode, append(flags, "--delivery", path)...)
 	}
-	first := deliver(`"+ **"`)
-	second := deliver(`"- S2/", "+ **"`, "--delete", "--delete-excluded")
+	first := deliver(0, `"+ **"`)
+	second := deliver(0, `"- S2/", "+ **"`, "--delete", "--delete-excluded")
 	require.Equal(
 		t,
 		[]string{"run1/S2/reads seoul " + first.ID + " copied", "run1/S2/reads seoul " + second.ID + " deleted"},
 		f.listHistory("S2/"),
 	)
+	f.CLI.StateDirectory = t.TempDir() // Only the bucket's own record remains.
+	require.Contains(t, deliver(1, `"+ **"`).Reason, "withdrawn from partner seoul")
 	_, _, err := b.direct.OpenObject(f.Ctx, "copy/run1/S2/reads")
 	require.Error(t, err)
 	b.requireObjects("copy", map[string][]byte{"run1/S1/reads": []byte("first")})

@@ -112,7 +112,11 @@ func (w *world) runJob(copied *history.Copy) {
 		startJob()
 	}
 	w.faults.addJob(run)
-	job, err := run.submitJob(buildSpec(copied))
+	spec := buildSpec(copied)
+	for _, destination := range spec.Destinations { // A history may select the withdrawn keys again.
+		destination.ResendsWithdrawn = w.hasWithdrawal
+	}
+	job, err := run.submitJob(spec)
 	go func() {
 		defer close(run.checked)
 		defer cancel()

@@ -49,6 +49,8 @@ type world struct {
 	// group holds the jobs that joinGroup has not waited for. hasFailedCleanup covers all earlier ones.
 	group            []*jobRun
 	hasFailedCleanup bool
+	// hasWithdrawal means that a job of the history has --delete-excluded.
+	hasWithdrawal bool
 	// The lock of buckets guards the remaining fields.
 	model *oracle.Model
 	// jobsByID also has the job that is being submitted, under the empty ID.
@@ -89,6 +91,7 @@ func runHistory(
 			rangeBytes = units.MiB
 		case step.Copy != nil:
 			w.isSourceBucket[step.Copy.Source.GetBucket()] = true
+			w.hasWithdrawal = w.hasWithdrawal || step.Copy.DeletesExcluded
 		}
 	}
 	w.faults = newFaultInjector(w)

@@ -167,6 +167,9 @@ type Location struct {
 	Partner string `protobuf:"bytes,600,opt,name=partner,proto3" json:"partner,omitempty"`
 	// For a destination: the others in its region may copy from it what the sender's record has a checksum of.
 	Supplies bool `protobuf:"varint,620,opt,name=supplies,proto3" json:"supplies,omitempty"`
+	// For a destination: the job may send what an earlier job with delete_excluded has excluded there. Its own rules then
+	// take the position of that job's.
+	ResendsWithdrawn bool `protobuf:"varint,621,opt,name=resends_withdrawn,json=resendsWithdrawn,proto3" json:"resends_withdrawn,omitempty"`
 	// The outage that kept the client from opening the store. The submit fails with it, unless the store has answered a job.
 	OpenFailure string `protobuf:"bytes,740,opt,name=open_failure,json=openFailure,proto3" json:"open_failure,omitempty"`
 	// Internal to a cluster. Clients neither set nor receive it.
@@ -278,6 +281,13 @@ func (x *Location) GetPartner() string {
 func (x *Location) GetSupplies() bool {
 	if x != nil {
 		return x.Supplies
+	}
+	return false
+}
+
+func (x *Location) GetResendsWithdrawn() bool {
+	if x != nil {
+		return x.ResendsWithdrawn
 	}
 	return false
 }
@@ -4154,7 +4164,7 @@ var File_hopcopy_v1_job_proto protoreflect.FileDescriptor
 const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\n" +
 	"\x14hopcopy/v1/job.proto\x12\n" +
-	"hopcopy.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18hopcopy/v1/archive.proto\x1a\x15hopcopy/v1/wait.proto\"\xd2\x03\n" +
+	"hopcopy.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18hopcopy/v1/archive.proto\x1a\x15hopcopy/v1/wait.proto\"\x80\x04\n" +
 	"\bLocation\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1a\n" +
@@ -4167,7 +4177,8 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"object_key\x18\b \x01(\tR\tobjectKey\x12,\n" +
 	"\x05rules\x18\x14 \x03(\v2\x16.hopcopy.v1.FilterRuleR\x05rules\x12\x19\n" +
 	"\apartner\x18\xd8\x04 \x01(\tR\apartner\x12\x1b\n" +
-	"\bsupplies\x18\xec\x04 \x01(\bR\bsupplies\x12\"\n" +
+	"\bsupplies\x18\xec\x04 \x01(\bR\bsupplies\x12,\n" +
+	"\x11resends_withdrawn\x18\xed\x04 \x01(\bR\x10resendsWithdrawn\x12\"\n" +
 	"\fopen_failure\x18\xe4\x05 \x01(\tR\vopenFailure\x12C\n" +
 	"\x0finternet_access\x18\x1e \x01(\v2\x1a.hopcopy.v1.InternetAccessR\x0einternetAccess\"\xa5\x02\n" +
 	"\rBucketOptions\x12#\n" +

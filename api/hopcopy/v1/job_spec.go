@@ -108,8 +108,8 @@ func (x *JobSpec) MergeSuppliers(other *JobSpec) (destinations []*Location) {
 	return destinations
 }
 
-// isSameLocation lets a location without an endpoint match any service. It ignores the fees, the partner and
-// whether it supplies others.
+// isSameLocation lets a location without an endpoint match any service. It ignores the fees, the partner,
+// Supplies and ResendsWithdrawn.
 func (x *Location) isSameLocation(other *Location) bool {
 	other = proto.CloneOf(other)
 	if other == nil {
@@ -117,6 +117,7 @@ func (x *Location) isSameLocation(other *Location) bool {
 	}
 	other.Fees = x.GetFees()
 	other.Partner, other.Supplies = x.GetPartner(), x.GetSupplies()
+	other.ResendsWithdrawn = x.GetResendsWithdrawn()
 	if x.GetEndpoint() == "" || other.GetEndpoint() == "" {
 		other.Endpoint = x.GetEndpoint()
 		if x.GetAccount() == "" || other.Account == "" {

@@ -11,7 +11,6 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
-	"github.com/hopcopy/hopcopy/internal/coordinator/machine/ownership"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/policy"
 	"github.com/hopcopy/hopcopy/internal/job/selection"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -124,7 +123,7 @@ func (c *Commands) findUnfinishedJob(spec *hopcopyv1.JobSpec) (*job, error) {
 }
 
 func (c *Commands) createJob(spec *hopcopyv1.JobSpec) *job {
-	filterErr := ownership.CheckFilters(spec, slices.Values(c.cluster.listRecordsWithPredecessors(spec)))
+	filterErr := c.cluster.checkFilters(spec)
 	j := newJob(c.cluster, &wire.JobRecord{
 		JobKey: c.cluster.ids.generateBytes(jobKeySize),
 		Job: &hopcopyv1.Job{

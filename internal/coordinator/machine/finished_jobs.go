@@ -170,10 +170,22 @@ func describeFinishedJobs(jobs []*job) (described []finished.Job) {
 // listRecordsWithPredecessors returns, in submit order, the records of the machine's jobs and the summaries of the
 // finished jobs on which a job with spec depends.
 func (c *cluster) listRecordsWithPredecessors(spec *hopcopyv1.JobSpec) []*wire.JobRecord {
-	records := c.finished.table.ListPredecessors(spec)
-	hasPredecessors := len(records) > 0
-	records = slices.AppendSeq(records, c.iterateRecords)
-	if hasPredecessors {
+	return c.mergeRecords(c.finished.table.ListPredecessors(spec))
+}
+
+// checkFilters returns a selection.MistakeError if spec could disclose keys that earlier jobs kept from a destination.
+func (c *cluster) checkFilters(spec *hopcopyv1.JobSpec) error {
+	withdrawals := c.mergeRecords(c.finished.table.ListWithdrawals(spec))
+	if err := ownership.CheckWithdrawals(spec, slices.Values(withdrawals)); err != nil {
+		return err
+	}
+	return ownership.CheckFilters(spec, slices.Values(c.listRecordsWithPredecessors(spec)))
+}
+
+// mergeRecords returns summaries and the records of the machine's jobs, in submit order.
+func (c *cluster) mergeRecords(summaries []*wire.JobRecord) []*wire.JobRecord {
+	records := slices.AppendSeq(summaries, c.iterateRecords)
+	if len(summaries) > 0 {
 		slices.SortStableFunc(records, func(a, b *wire.JobRecord) int {
 			return a.Job.SubmitTime.AsTime().Compare(b.Job.SubmitTime.AsTime())
 		})

@@ -104,6 +104,30 @@ func TestFilterOfABatchedJobStillBindsItsDestination(t *testing.T) {
 	})
 }
 
+func TestBatchedWithdrawalBindsItsRootAndThoseAboveAndBelow(t *testing.T) {
+	s := newBatchingScenario(t)
+	destination := s.spec.Destinations[0]
+	destination.Url += "/inbox"
+	root := destination.Url
+	destination.Rules = []*hopcopyv1.FilterRule{{Glob: "S2/", Exclude: true}}
+	s.spec.Selection = &hopcopyv1.Selection{DeleteRemoved: true, DeleteExcluded: true}
+	withdrawalID := s.runJob(done).Id
+	s.spec.Selection = nil
+	s.runSmallJob()
+	s.runSmallJob()
+	destination.Rules = []*hopcopyv1.FilterRule{{Glob: "**"}}
+	s.forEachRestore(func() {
+		s.requireBatched(withdrawalID)
+		for _, destination.Url = range []string{root + "/run1", strings.TrimSuffix(root, "/inbox"), root} {
+			require.Contains(t, s.WaitForJob(s.submitJob(s.spec)).Reason, "job "+withdrawalID+" excluded 'S2/'")
+		}
+	})
+	destination.ResendsWithdrawn = true
+	s.runJob(done)
+	destination.ResendsWithdrawn = false
+	s.runJob(done)
+}
+
 func TestGatewaysLearnThatBatchedJobsHaveEnded(t *testing.T) {
 	s := newBatchingScenario(t)
 	endedIDs := []string{s.runSmallJob().Id, s.runSmallJob().Id, s.runSmallJob().Id}

@@ -42,7 +42,7 @@ type Policy struct {
 	// CheckNestedOwner, if set, returns an error unless the job may share the destination with the owner of a
 	// subdirectory. It reports whether that owner keeps the subdirectory.
 	CheckNestedOwner func(ctx context.Context, owner *receipt.Owner, recordKey string) (isDelegated bool, err error)
-	// CheckNestedFilter, if set, returns an error if the job lacks a filter that the last job in subdirectory had.
+	// CheckNestedFilter, if set, returns an error if the job lacks a filter that earlier jobs in subdirectory had.
 	CheckNestedFilter func(ctx context.Context, subdirectory string) error
 	// ObserveReceipt, if set, receives each receipt that the inventory reads.
 	ObserveReceipt func(*receipt.Receipt)

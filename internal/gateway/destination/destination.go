@@ -72,6 +72,8 @@ type Destination struct {
 	catalog atomic.Pointer[reuse.Catalog]
 	// firstKeys maps a pass number to the oldest key of the first receipt file that this gateway wrote for it.
 	firstKeys sync.Map
+	// withdrawalMutex serializes recordWithdrawal.
+	withdrawalMutex concurrent.IOMutex
 	// recordedMounts has a key for each recordedMount.
 	recordedMounts sync.Map
 	// listingSalts has a key for each list task that this gateway has prepared.

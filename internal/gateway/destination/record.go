@@ -145,6 +145,9 @@ func (f *finisher) buildCompactionStep() *scan.Step {
 
 // recordCompletion writes the summary of the delivery record, and then the marker that identifies it and the receipts.
 func (f *finisher) recordCompletion(ctx context.Context) error {
+	if err := f.recordWithdrawal(ctx, f.target, f.writer); err != nil {
+		return err
+	}
 	if f.state.Compaction != nil {
 		f.discardSnapshot() // An earlier attempt may have deleted inputs.
 	}

@@ -40,6 +40,9 @@ func (d *Destination) retireReceipts(ctx context.Context, target store.Store, pa
 	}
 	id := d.identifyRetirementFile(pass, request, segment.Stage)
 	return d.useDeletionWriter(ctx, target, pass, id.SegmentIndex, segment.IsWithdrawal, func(writer store.Writer) error {
+		if err := d.recordWithdrawal(ctx, target, writer); err != nil {
+			return err
+		}
 		_, isDirectory := storeurl.GetDirectory(d.config.getLocation().GetUrl())
 		r := receiptUpdater{
 			policy: &d.policy, target: store.FenceMetadata(target, writer),

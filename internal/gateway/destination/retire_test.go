@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/gateway/compare"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
@@ -75,6 +76,34 @@ func TestInterruptedDeletionDistinguishesConsumedObjects(t *testing.T) {
 		require.Equal(t, receipt.StateConsumed, readReceipts()[0].State)
 		require.Equal(t, receipt.StateDeleted, readReceipts()[1].State)
 	}
+}
+
+func TestInterruptedDeletionOfExcludedCopiesHasRecordedItsRules(t *testing.T) {
+	root := t.TempDir()
+	g := startGateway(t, root, "cluster-1", "gateway")
+	spec := g.config.Assignment.GetSpec()
+	spec.Selection = &hopcopyv1.Selection{
+		DeleteRemoved: true, DeleteExcluded: true, Rules: []*hopcopyv1.FilterRule{{Glob: "S2", Exclude: true}},
+	}
+	g.policy = compare.Policy{Options: decision.NewOptions(spec.Selection), IsSelected: func(string) bool { return false }}
+	g.writeObject("S2")
+	object, err := g.target.Stat(t.Context(), "S2")
+	require.NoError(t, err)
+	require.NoError(t, receipt.WriteFile(t.Context(), g.target, receipt.FileID{JobID: "earlier", Pass: &wire.Pass{}},
+		[]receipt.Receipt{{Key: "S2", DestinationVersion: object.Version}}))
+	segment := manifest.Segment{
+		Entries: []manifest.Entry{buildAbsentEntry("S2", decision.Delete, decision.RemovedAtSource)},
+	}
+	request := &wire.RetireReceiptsRequest{Segment: manifest.EncodeSegment(segment)}
+	pass := &wire.Pass{Number: 1, StartUnixNanos: 1}
+	require.ErrorIs(t, g.retireReceipts(t.Context(), interruptedStore{g.target}, pass, request), errLostReply)
+	require.NoFileExists(t, filepath.Join(root, "S2"))
+
+	require.NoError(t, g.writers.checkWithdrawal(t.Context(), g.target))
+	spec.Selection = nil
+	require.ErrorContains(t, g.writers.checkWithdrawal(t.Context(), g.target), "it lacks exclude rule 1 of job cluster-1")
+	require.NoError(t, g.target.WriteMetadata(t.Context(), "withdrawal.json", []byte("{")))
+	require.ErrorContains(t, g.writers.checkWithdrawal(t.Context(), g.target), "unreadable")
 }
 
 func TestKeptSentinelWithoutAReceiptIsWithdrawnOnlyWithItsComparedContent(t *testing.T) {

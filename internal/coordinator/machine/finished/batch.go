@@ -126,7 +126,8 @@ func ReplaceSummaries(previous *wire.FinishedBatch, summaries []*wire.JobRecord)
 
 // listKeys returns what a job is looked up by, apart from its ID.
 func listKeys(summary *wire.JobRecord) []string {
-	keys := slices.Concat(ownership.ListHistoryKeys(summary.Job.Spec), outage.ListAnswerKeys(summary))
+	keys := slices.Concat(ownership.ListHistoryKeys(summary.Job.Spec), outage.ListAnswerKeys(summary),
+		ownership.ListWithdrawalKeys(summary.Job.Spec))
 	for _, id := range summary.RequestIds {
 		keys = append(keys, formatRequestKey(id))
 	}
