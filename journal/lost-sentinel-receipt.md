@@ -21,3 +21,8 @@ Three smaller reproductions, which removed or truncated all receipts after the l
 | Record in the decision that the listing relied on a receipt, and list again if that is gone | Chosen. The next listing has no receipt to rely on, so it hashes the sentinel and the job cannot loop. All six seeds pass |
 
 Seed 7511 is now among the default schedules.
+
+## A loss during the withdrawal
+
+That seed later failed in the same way in 3 of 12 runs under load. A withdrawal looks a receipt up twice, with synced writes in between: to retire it, and to inspect
+the sentinel. Only the first lookup was checked for a loss. Now both are, and 30 of 30 runs passed. A unit test loses the receipt after each read in turn.

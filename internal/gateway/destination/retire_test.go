@@ -5,6 +5,8 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -146,6 +148,48 @@ func TestSentinelWhoseReceiptIsLostAfterTheListingNeedsAnotherPass(t *testing.T)
 	// The next listing finds no receipt, and hashes the sentinel.
 	require.NoError(t, withdraw(decision.Decision{Action: decision.Adopt}, checksum.HashObject([]byte("done"))))
 	require.NoFileExists(t, filepath.Join(root, "done"))
+}
+
+// A receiptLosingStore removes directory after remainingReadCount reads of receipt files.
+type receiptLosingStore struct {
+	store.Store
+	directory          string
+	remainingReadCount *atomic.Int32
+}
+
+func (s receiptLosingStore) ReadMetadata(ctx context.Context, name string) ([]byte, error) {
+	if strings.HasPrefix(name, "receipts/") && s.remainingReadCount.Add(-1) == -1 {
+		if err := os.RemoveAll(s.directory); err != nil {
+			return nil, err
+		}
+	}
+	return s.Store.ReadMetadata(ctx, name)
+}
+
+func TestSentinelWhoseReceiptIsLostDuringItsWithdrawalLocksNoDirectory(t *testing.T) {
+	for readCount, isLost := int32(0), true; isLost; readCount++ {
+		root := t.TempDir()
+		g := startGateway(t, root, "cluster-1", "gateway")
+		g.policy.Existing = decision.UpdateExisting
+		g.writeObject("done")
+		object, err := g.target.Stat(t.Context(), "done")
+		require.NoError(t, err)
+		require.NoError(t, receipt.WriteFile(t.Context(), g.target, receipt.FileID{JobID: "earlier", Pass: &wire.Pass{}},
+			[]receipt.Receipt{{Key: "done", Size: object.Size, DestinationVersion: object.Version}}))
+		entry := buildAbsentEntry("done", decision.Withdraw, decision.Republished)
+		entry.Decisions[0].ReliesOnReceipt = true
+		request := &wire.RetireReceiptsRequest{Segment: manifest.EncodeSegment(manifest.Segment{
+			Stage: manifest.Stage{PublishLast: true, IsWithdrawal: true}, Entries: []manifest.Entry{entry},
+		})}
+		target := receiptLosingStore{g.target, filepath.Join(root, store.MetadataDirectory, "receipts"), &atomic.Int32{}}
+		target.remainingReadCount.Store(readCount)
+
+		err = g.retireReceipts(t.Context(), target, &wire.Pass{Number: 1, StartUnixNanos: 1}, request)
+		if isLost = target.remainingReadCount.Load() < 0; !isLost || outcome.ClassifyError(err) != outcome.StateLost {
+			require.NoError(t, err)
+			require.NoFileExists(t, filepath.Join(root, "done"), "the receipt is lost after %d reads", readCount)
+		}
+	}
 }
 
 func TestObjectThatTheInventoryMissedIsNotConsumed(t *testing.T) {

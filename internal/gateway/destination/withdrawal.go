@@ -75,7 +75,9 @@ func (r receiptUpdater) retireSentinel(entry *manifest.Entry, facts decision.Fac
 			return facts.Version, false, nil
 		}
 		if locksDirectory = withdrawal == decision.LockDirectory; locksDirectory {
-			if entry.Decisions[0].ReliesOnReceipt && stored.Key == "" { // The next listing hashes the sentinel.
+			// facts come from a later lookup than stored.
+			isReceiptLost := stored.Key == "" || !stored.State.IsTombstone() && facts.Provenance == decision.ProvenanceNone
+			if entry.Decisions[0].ReliesOnReceipt && isReceiptLost { // The next listing hashes the sentinel.
 				return "", false, outcome.WithClass(outcome.StateLost,
 					fmt.Errorf("the receipt of the sentinel %q was lost after the listing", entry.Key))
 			}
