@@ -17,49 +17,59 @@ import (
 )
 
 var (
-	gatewayCoreCount = flag.Int("gateway-cores", 1, "for check and verify: the cores of each gateway")
-	roundCount       = flag.Int("rounds", 3, "for check and verify: the runs with each number of VMs")
+	gatewayCoreCount = flag.Int("gateway-cores", 1, "for list, check and verify: the cores of each gateway")
+	roundCount       = flag.Int("rounds", 3, "for list, check and verify: the runs with each number of VMs")
 	killedRole       = flag.String("kill", "", "for check: kill a gateway or the coordinator 2 s into each final check")
 )
 
-// compareVMCounts copies a dataset, and then calls measure alternately with one VM and with -vms in each region.
-func (b *benchmark) compareVMCounts(name string, measure func(jobSpec) (time.Duration, error)) error {
+// compareOnCopy copies a dataset, and then calls compareVMCounts.
+func (b *benchmark) compareOnCopy(name string, measure func(jobSpec) (time.Duration, error)) error {
 	spec, err := b.buildSyntheticSpec(getDefaultGroup(), formatDefaultParameters())
 	if err == nil {
 		_, err = b.runJob(spec, "done")
 	}
-	var cores []int
-	if err == nil {
-		cores, err = b.reserveCores()
+	if err != nil {
+		return err
 	}
-	counts := []int{1, *vmCount}
-	seconds := map[int][]float64{}
-	for run := 0; run < 2**roundCount && err == nil; run++ {
-		*vmCount = counts[run%2]
-		if err = errors.Join(b.cli.StopCluster(), b.startCluster(spec.group)); err != nil {
-			return err
-		}
-		ctx, stopPinning := context.WithCancel(b.ctx)
-		go b.pinGateways(ctx, cores)
-		var duration time.Duration
-		duration, err = measure(spec)
-		stopPinning()
-		seconds[*vmCount] = append(seconds[*vmCount], duration.Seconds())
-		fmt.Printf("%s on %d gateways: %.1f s\n", name, *vmCount, duration.Seconds())
+	cores, err := b.reserveCores()
+	if err == nil {
+		err = b.compareVMCounts(name, cores, func() (time.Duration, error) { return measure(spec) })
 	}
 	if err != nil {
 		return err
 	}
+	return reportArrivals(spec)
+}
+
+// compareVMCounts calls measure alternately with one VM and with -vms in each region. The gateways run on cores.
+func (b *benchmark) compareVMCounts(name string, cores []int, measure func() (time.Duration, error)) error {
+	counts := []int{1, *vmCount}
+	seconds := map[int][]float64{}
+	for run := range 2 * *roundCount {
+		*vmCount = counts[run%2]
+		if err := errors.Join(b.cli.StopCluster(), b.startCluster(getDefaultGroup())); err != nil {
+			return err
+		}
+		ctx, stopPinning := context.WithCancel(b.ctx)
+		go b.pinGateways(ctx, cores)
+		duration, err := measure()
+		stopPinning()
+		if err != nil {
+			return err
+		}
+		seconds[*vmCount] = append(seconds[*vmCount], duration.Seconds())
+		fmt.Printf("%s on %d gateways: %.1f s\n", name, *vmCount, duration.Seconds())
+	}
 	for _, count := range counts {
 		fmt.Printf("%s on %d gateways: %s\n", name, count, testbed.SummarizeSeconds(seconds[count]))
 	}
-	return reportArrivals(spec)
+	return nil
 }
 
 // runCheck times the finish of an unchanged rerun.
 func runCheck(b *benchmark) error {
 	isFinishing := func(job harness.Job) bool { return strings.HasPrefix(job.Bottleneck, "checking receipts") }
-	return b.compareVMCounts("final check", func(spec jobSpec) (time.Duration, error) {
+	return b.compareOnCopy("final check", func(spec jobSpec) (time.Duration, error) {
 		job, err := b.startJob(spec, isFinishing)
 		startTime := time.Now()
 		if err == nil && *killedRole != "" {
@@ -87,7 +97,7 @@ func (b *benchmark) killNode(role string) error {
 
 // runVerify times a verification job from its submit to its findings.
 func runVerify(b *benchmark) error {
-	return b.compareVMCounts("verify", func(spec jobSpec) (time.Duration, error) {
+	return b.compareOnCopy("verify", func(spec jobSpec) (time.Duration, error) {
 		startTime := time.Now()
 		document, err := harness.FetchDocument[struct {
 			ObjectsVerified int64 `json:"objects_verified"`

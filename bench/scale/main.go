@@ -38,6 +38,7 @@ var scenarios = map[string]scenario{
 	"objects":   {runObjects, 90_000_000, "128B", 2, 4},
 	"restart":   {runRestart, 90_000_000, "128B", 2, 4},
 	"skipped":   {runSkipped, 1_000_000, "128B", 0.5, 2},
+	"list":      {runList, 36_000_000, "", 10, 8},
 	"check":     {runCheck, 24_000_000, "128B", 2, 8},
 	"verify":    {runVerify, 4_000_000, "128B", 2, 8},
 	"report":    {runReport, 8_000_000, "128B", 2, 4},
