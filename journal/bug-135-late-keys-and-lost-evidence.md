@@ -21,6 +21,20 @@ The writer's mark hashed only the path, so it stayed valid after an edit in plac
 checksum. While a destination has no completion marker, `verify` accepts a file whose mark names its content and an unfinished job
 other than its receipt's. The mark grows from 12 to 20 bytes. `TestVerifyAcceptsAFileThatAnUnfinishedJobHasMarked` fails without it.
 
+## Fixed: a cancel without money
+
+A running job already kept its cleanup out of its grants. A sweep of 32 simulated cancels under the lowest accepted cap (100 MB and 10 GB, with and
+without minimum billing and a pause, at 1-99%) left no staged data. The gap was the monthly budget: a paused job reserved nothing, so another job took
+the remainder, and the cancel's cap was lowered to its spend. An admitted job now counts one gateway per destination region against each month until it ends.
+`TestCancelCleansUpWhileAnotherJobReservesTheRestOfTheMonthlyBudget` fails without that in its three paused cases.
+
+The reserve is money that other jobs lack. In seed 1 of `TestConcurrentJobsStayWithinEachMonthsBudgetUnderFaults`, two paused jobs hold $0.018 of $3.11, and a job
+that had just fitted the remaining $1.251 is refused. February's bill then missed that test's floor of half the budget. With a paused job, the floor is now
+the lower of that and what January has left, which is what shows that each month has its own budget.
+
+Letting a cancel wait for money was rejected: at an exhausted cap it would hold its destination forever. What remains is an assumption of the manual, and the
+job's `next_step` names the remedy. The reserve omits a rented coordinator, and a job that pauses before its admission, which has claims but no staged data.
+
 ## Given up
 
 - **`altered`, where the mark cannot help.** Symbolic links and some file systems have no extended attributes. A multipart upload
@@ -32,7 +46,7 @@ other than its receipt's. The mark grows from 12 to 20 bytes. `TestVerifyAccepts
   a source. A scheduled job from the damaged origin would then delete the only copies.
 - **Repair.** If `verify` writes nothing and the version is unchanged, a corrupt copy and an intact one have the same listing,
   receipts and mark. Only reading every copy in every job tells them apart, and a rerun promises to read none.
-- **Staged data.** Its removal is a billed request from a VM to the store. Without a VM, an answer or money under the cap, none can be made.
+- **Staged data.** Its removal is a billed request from a VM to the store. Without a VM, an answer or money under a cap that faults have exhausted, none can be made.
 
 ## Second reader
 

@@ -105,6 +105,7 @@ func applyVMTypes(j *job, result PlanResult) {
 	}
 	result.Quote.Plan.VmTypes = types
 	j.pricing = j.cluster.pricing.CoverFilters(j.getSpec()).SelectVMTypes(types)
+	j.cleanupCost = 0
 	j.controller.estimator = estimator.New(j.pricing.GetProfile(), j.getSpec().ListLocationRegions())
 	inheritSlowLinks(j)
 	for _, g := range j.fleet.Gateways() {

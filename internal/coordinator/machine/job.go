@@ -90,6 +90,8 @@ type job struct {
 	restoreDays int
 	// isPricingRefusal is set once a first admission with uncompared copies has found no plan in this term.
 	isPricingRefusal bool
+	// cleanupCost caches getCleanupCost, which each check of the monthly budget calls for every job.
+	cleanupCost units.Money
 }
 
 func newJob(c *cluster, record *wire.JobRecord) *job {
@@ -106,6 +108,7 @@ func newJob(c *cluster, record *wire.JobRecord) *job {
 	}
 	j.checkpoint = funding.NewCheckpoint(j.ledger, c.clock, c.requestPricer.PriceLimitRecord(j.getSpec()), j.billCharge)
 	j.cap = spendcap.New(c.monthlyBudget, record, j.ledger, j.checkpoint)
+	j.cap.GetCleanupCost = j.getCleanupCost
 	j.fleet = fleet.New(c.config.Profile, c.clock, &j.timers, fleetOwner{j})
 	j.fleet.UsesHostPool = c.config.UsesHostPool
 	j.dispatcher = dispatch.New(record, j.progress, j.fleet, c.clock, taskOwner{j})
@@ -140,6 +143,18 @@ func (j *job) isCleaningUp() bool {
 func (j *job) mayHaveClaimed() bool {
 	mayHaveListed := j.progress.LastTaskId > 0 || j.record.Job.Pass > 1
 	return (mayHaveListed || !j.record.DefersClaims) && !j.getSpec().DryRun && !j.isVerification()
+}
+
+// getCleanupCost returns what the gateways and the limit records of a cancel need, or zero if no data is staged.
+func (j *job) getCleanupCost() units.Money {
+	if !j.record.IsAdmitted || !j.mayHaveClaimed() {
+		return 0
+	}
+	if j.cleanupCost == 0 {
+		recordCost := j.cluster.requestPricer.PriceLimitRecord(j.getSpec()).Cost
+		j.cleanupCost = j.pricing.ComputeCleanupCost(j.getSpec()) + closingLimitRecordCount*recordCost
+	}
+	return j.cleanupCost
 }
 
 func (j *job) isInFirstListing() bool { return j.record.Phase == phaseList && !j.record.IsAdmitted }

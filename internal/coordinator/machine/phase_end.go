@@ -10,6 +10,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/dispatch"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/fleet"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/funding"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/status"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/storage"
 )
 
@@ -20,7 +21,7 @@ const (
 	slowStoreDrainTimeout = time.Minute
 	// maxSuspensionDrain leaves time for the final reports before a local cluster that is stopping kills its nodes.
 	maxSuspensionDrain = 8 * time.Second
-	stagedDataWarning  = "; staged data may remain under .hopcopy/: "
+	stagedDataWarning  = status.StagedDataWarning
 )
 
 // drainTasks makes gateways return their tasks, and reports whether the drain is over.

@@ -118,7 +118,7 @@ func Assess(projection Projection, pricing *RentalPricing, checkpoint *Checkpoin
 	}
 	if b.IsAdmitted && b.Stage != Finishing && len(gateways.Gateways()) > 0 {
 		// A starved job pays for its VMs until it has paused.
-		cleanupCost := max(pricing.computeCleanupCost(b.Spec)+b.VMRate.ComputeCost(2*StarvationTimeout)-b.refundableCost, 0)
+		cleanupCost := max(pricing.ComputeCleanupCost(b.Spec)+b.VMRate.ComputeCost(2*StarvationTimeout)-b.refundableCost, 0)
 		if b.ComputeUnspent()-b.PlannedCost > b.computeRefundableCost(replan.MinLeaseMargin) {
 			cleanupCost = min(cleanupCost, b.PlanSlack/2) // A job that can finish does not pause to save for a cancel.
 		}

@@ -84,8 +84,8 @@ func (t *RentalPricing) computeRentalCost(regions []string) (cost units.Money) {
 	return cost
 }
 
-// computeCleanupCost returns what a cancel needs after the job has paused.
-func (t *RentalPricing) computeCleanupCost(spec *hopcopyv1.JobSpec) units.Money {
+// ComputeCleanupCost returns what a cancel needs after the job has paused.
+func (t *RentalPricing) ComputeCleanupCost(spec *hopcopyv1.JobSpec) units.Money {
 	return t.computeRentalCost(spec.ListDestinationRegions())
 }
 
@@ -101,7 +101,7 @@ func (t *RentalPricing) computeReleaseCost(spec *hopcopyv1.JobSpec) (cost units.
 
 // ComputeCleanupMargin returns the part of the cleanup cost that the refund of the endpoints' leases does not cover.
 func (t *RentalPricing) ComputeCleanupMargin(spec *hopcopyv1.JobSpec) units.Money {
-	margin := t.computeCleanupCost(spec)
+	margin := t.ComputeCleanupCost(spec)
 	for _, region := range spec.ListEndpointRegions() {
 		margin -= t.GetRegion(region).VMPrice.ComputeCost(t.Lease) + t.Allowances.Sum()
 	}

@@ -31,6 +31,9 @@ type MonthlyBudget struct {
 
 // Cap is the bound on one job's spend.
 type Cap struct {
+	// GetCleanupCost, if set, returns what a cancel of the job would need now.
+	GetCleanupCost func() units.Money
+
 	budget     *MonthlyBudget
 	record     *wire.JobRecord
 	ledger     *ledger.Ledger
@@ -207,12 +210,21 @@ func (c *Cap) sumSpendOutside(excludedMonth string) (total units.Money) {
 	return total
 }
 
-// computeCommitment returns the most that the job can be billed in month.
-func (c *Cap) computeCommitment(month string) units.Money {
-	if c.getLatestMonth() != month {
+// computeCleanupReserve returns the part of the unspent cap that an unfinished job keeps from the other jobs, also while
+// it is paused, so that its cancel can remove its staged data.
+func (c *Cap) computeCleanupReserve() units.Money {
+	if c.GetCleanupCost == nil || c.record.Job.State.IsTerminal() {
 		return 0
 	}
-	amount := max(c.ledger.Committed(), c.checkpoint.ComputeFinalCost())
+	return policy.Clamp(c.getStoredAmount()-c.checkpoint.ComputeFinalCost(), 0, c.GetCleanupCost())
+}
+
+// computeCommitment returns the most that the job can be billed in month, which is the present one unless it is finished.
+func (c *Cap) computeCommitment(month string) units.Money {
+	if c.getLatestMonth() != month {
+		return c.computeCleanupReserve()
+	}
+	amount := max(c.ledger.Committed(), c.checkpoint.ComputeFinalCost()+c.computeCleanupReserve())
 	if c.isReserved() && c.record.Phase != wire.JobPhase_JOB_PHASE_IDLE {
 		amount = max(c.ledger.Committed(), c.getStoredAmount())
 	} else if c.record.Job.Spec.ReservesQuote && c.record.Phase != wire.JobPhase_JOB_PHASE_IDLE {

@@ -21,6 +21,9 @@ const (
 	causeMonthlyBudget = wire.StopCause_STOP_CAUSE_MONTHLY_BUDGET
 )
 
+// StagedDataWarning precedes, in the reason of an ended job, why its cleanup has failed.
+const StagedDataWarning = "; staged data may remain under .hopcopy/: "
+
 // ResolveStopCause attributes to the monthly budget a stop at a cap that the budget lowered.
 func ResolveStopCause(record *wire.JobRecord, cause wire.StopCause) wire.StopCause {
 	if cause == causeCap && record.Job.MaxCostNanodollars < getUnloweredCap(record) {
@@ -57,6 +60,9 @@ func (j *Job) describeNextStep(view *hopcopyv1.Job) string {
 	cause := ResolveStopCause(j.Record, j.Record.StopCause)
 	needsMoney := required > 0 && (cause == causeCap || cause == causeMonthlyBudget)
 	step := describeUserAction(view, cause, needsMoney)
+	if strings.Contains(view.Reason, StagedDataWarning) {
+		step += " This cluster's next job to the same destinations removes the staged data."
+	}
 	if needsMoney && (cause == causeMonthlyBudget || required > j.ComputeBudgetLimit()) {
 		return "The monthly budget limits this job: wait for other jobs to end or for the next month, " +
 			"or raise --monthly-budget. " + step
