@@ -17,3 +17,6 @@
   and took `EMFILE` for a free lock. So any temporary cluster at its limit could stop itself, sometimes before it had logged the cause. A failed probe now counts as a held lock.
   A copy to two destinations stalled for 25 s with limits of 32 and 64 and in one of two runs with 128, and logged no `EMFILE` with 256, so a lower limit is refused at the start.
   A larger job needs more, up to 20,000, so the warning from the logs stays, with a unit test.
+- **`TestKernelCountersStayBelowLedgerUnderPacketLoss`, 1 of 15 runs at a load of 200 to 300 on 20 cores.** With 1% loss and no reserve, the job spent 1.03 to 1.07 times the smallest cap in the
+  other runs, under a cap of 1.12. This one had spent 1.11 when it rightly paused. Retransmissions to starved receivers would fit, but were not counted. The test is unchanged.
+  CI now runs it, and the bucket test above, before the other suites.
