@@ -43,9 +43,8 @@ func (c *Config) storeSegments(ctx context.Context, fill func(context.Context, *
 			return emit(output)
 		})
 		segmenter.AllocateEntries, segmenter.OtherWork = buffers.TakeBuffer, c.OtherWork
-		options := c.options
-		options.SkipsArchived = options.SkipsArchived && !c.isQuotingRestores()
-		segmenter.SetOptions(options)
+		segmenter.Options = c.options
+		segmenter.Options.SkipsArchived = c.options.SkipsArchived && !c.isQuotingRestores()
 		if err := segmenter.RestoreCheckpoint(c.Checkpoint); err != nil {
 			return err
 		}

@@ -102,9 +102,9 @@ func (o Output) Summarize(layout Layout) *wire.Segment {
 	summary.Demands = demands.listDemands(layout)
 	summary.HasWork = len(summary.Demands) > 0
 	if summary.HasWork {
-		summary.Demands[0].ReadRequests++                                   // The segment file itself.
-		summary.Demands[0].WriteRequests += o.estimateHistoryUsage().Writes // As in addChecksumRequests.
-		summary.Demands[0].ReadRequests += o.estimateHistoryUsage().Reads
+		history := o.estimateHistoryUsage()
+		summary.Demands[0].WriteRequests += history.Writes   // As in addUpload.
+		summary.Demands[0].ReadRequests += history.Reads + 1 // And the segment file itself.
 	}
 	return summary
 }
@@ -196,34 +196,19 @@ func (e *Entry) countHeaderBytes() int64 {
 
 func (d *maskDemand) addTransfer(layout Layout, entry *Entry) {
 	headerBytes := entry.countHeaderBytes()
-	isMultipart := layout.IsMultipart(entry.Size)
-	requestCount := int64(1)
-	if isMultipart {
-		requestCount = int64(divideRoundingUp(entry.Length, layout.RangeSize(entry.Size)))
-		d.OverheadBytes += requestCount * (headerBytes + ChunkFramingBytes)
+	d.Payload.Bytes += int64(entry.Length)
+	if layout.IsMultipart(entry.Size) {
+		d.addUpload(layout, entry)
 	} else {
 		d.packedBytes += entry.Size + units.Bytes(headerBytes)
 		d.packedCount++
-	}
-	d.Payload.Bytes += int64(entry.Length)
-	if isMultipart {
-		d.addChecksumRequests(layout, entry)
-	}
-	d.ReadRequests += requestCount
-	d.RetrievalFee += int64(entry.Class.ComputeRetrievalFee(requestCount, entry.Length))
-	if isMultipart {
-		d.addUploadRequests(layout, entry, int64(divideRoundingUp(entry.Length, layout.PartSize(entry.Size))))
+		d.addSourceReads(entry, 1, entry.Length)
+		if entry.MayReplace() {
+			d.replacingCount++
+		}
 	}
 	if entry.Role == RoleRange {
 		return
-	}
-	if isMultipart {
-		d.OverheadBytes += CallFramingBytes
-	}
-	if entry.MayReplace() && isMultipart {
-		d.WriteRequests++ // The intent file.
-	} else if entry.MayReplace() {
-		d.replacingCount++
 	}
 	d.Payload.Objects++
 	d.OverheadBytes += headerBytes + AcknowledgementBytes
@@ -235,9 +220,24 @@ func (d *maskDemand) addTransfer(layout Layout, entry *Entry) {
 	d.addReceipt(entry)
 }
 
-// addChecksumRequests adds the read of the provider's CRC. A range also writes a record that is read once, and a completion
-// lists these. A demand has no writes at the source, so that write counts as one at the destinations.
-func (d *maskDemand) addChecksumRequests(layout Layout, entry *Entry) {
+func (d *maskDemand) addSourceReads(entry *Entry, readCount int64, size units.Bytes) {
+	d.ReadRequests += readCount
+	d.RetrievalFee += int64(entry.Class.ComputeRetrievalFee(readCount, size))
+}
+
+// addUpload adds the parts of entry, and the read of the provider's CRC. A range also writes a record that is read once, and
+// a completion lists these. A demand has no writes at the source, so that write counts as one at the destinations.
+func (d *maskDemand) addUpload(layout Layout, entry *Entry) {
+	chunkCount := countParts(entry.Length, layout.RangeSize(entry.Size))
+	d.OverheadBytes += chunkCount * (entry.countHeaderBytes() + ChunkFramingBytes)
+	d.addSourceReads(entry, chunkCount, entry.Length)
+	d.addUploadRequests(layout, entry, countParts(entry.Length, layout.PartSize(entry.Size)))
+	if entry.Role != RoleRange {
+		d.OverheadBytes += CallFramingBytes
+		if entry.MayReplace() {
+			d.WriteRequests++ // The intent file.
+		}
+	}
 	if layout.HasSourceCRCs {
 		d.ReadRequests++
 	}
@@ -253,9 +253,8 @@ func (d *maskDemand) addReuse(layout Layout, entry *Entry, origin Origin) {
 		d.Reused = &wire.Volume{}
 	}
 	addObject(d.Reused, entry.Size)
-	d.ReadRequests++
-	d.RetrievalFee += int64(entry.Class.ComputeRetrievalFee(1, 1))
-	partCount := int64(divideRoundingUp(entry.Size, layout.PartSize(entry.Size)))
+	d.addSourceReads(entry, 1, 1)
+	partCount := countParts(entry.Size, layout.PartSize(entry.Size))
 	d.DestinationReadRequests += partCount + 2 // The stats of both keys.
 	if entry.MayReplace() {
 		d.addDestinationUsage(store.Usage{Writes: 1, Reads: partCount + 2}) // The intent and a hash of the old object.
@@ -288,7 +287,7 @@ func (d *maskDemand) addUploadRequests(layout Layout, entry *Entry, partCount in
 	completion := store.Usage{Writes: uploadRequestCount}
 	if layout.HasBucket {
 		parts = bucketusage.EstimatePartUsage(partCount, layout.HasPartRecords)
-		completion = bucketusage.EstimateUploadUsage(int64(divideRoundingUp(entry.Size, layout.PartSize(entry.Size))))
+		completion = bucketusage.EstimateUploadUsage(countParts(entry.Size, layout.PartSize(entry.Size)))
 	}
 	d.addDestinationUsage(parts)
 	if entry.Role != RoleRange {
@@ -308,9 +307,7 @@ func (d *maskDemand) addDestinationUsage(usage store.Usage) {
 // its directory before and after the writes.
 func (d *maskDemand) addSiblingCheck(entry *Entry) {
 	if entry.Role == RoleWhole {
-		readCount := int64(max(divideRoundingUp(entry.Size, HashRangeBytes), 1))
-		d.ReadRequests += readCount
-		d.RetrievalFee += int64(entry.Class.ComputeRetrievalFee(readCount, entry.Size))
+		d.addSourceReads(entry, countHashReads(entry), entry.Size)
 	}
 	d.OverheadBytes += entry.countHeaderBytes() + int64(len(entry.Key))
 	if !d.hasSiblings {

@@ -17,7 +17,7 @@ type DemandCounter struct {
 
 // NewDemandCounter returns a counter without objects.
 func NewDemandCounter(layout Layout, destinationCount int) DemandCounter {
-	total := &wire.Demand{DestinationMask: 1<<destinationCount - 1, Payload: &wire.Volume{}}
+	total := wire.NewDemand(1<<destinationCount - 1)
 	return DemandCounter{total: total, segmenter: NewSegmenter(layout, func(output Output) error {
 		for _, demand := range output.Summarize(layout).Demands {
 			total.AddScaled(demand, 1)

@@ -3,6 +3,7 @@ package manifest
 
 import (
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/hopcopy/hopcopy/internal/base/bitmask"
@@ -86,9 +87,14 @@ func BuildKeyEntry(key string, role Role, decisions ...decision.Decision) Entry 
 }
 
 // SelectMask returns the destinations whose action is one of actions.
-func (e *Entry) SelectMask(actions decision.Actions) (mask uint32) {
+func (e *Entry) SelectMask(actions decision.Actions) uint32 {
+	return e.FindMask(func(d *decision.Decision) bool { return actions.Contains(d.Action) })
+}
+
+// FindMask returns the destinations whose decision satisfies isMatch.
+func (e *Entry) FindMask(isMatch func(*decision.Decision) bool) (mask uint32) {
 	for index := range e.Decisions {
-		if actions.Contains(e.Decisions[index].Action) {
+		if isMatch(&e.Decisions[index]) {
 			mask |= 1 << index
 		}
 	}
@@ -164,6 +170,11 @@ func (e *Entry) CountTextBytes() int {
 		total += len(digest)
 	}
 	return total
+}
+
+// SearchEntries is slices.BinarySearch for entries in key order.
+func SearchEntries(entries []Entry, key string) (index int, isFound bool) {
+	return sort.Find(len(entries), func(i int) int { return strings.Compare(key, entries[i].Key) })
 }
 
 // CountSharedDirectories returns the number of leading directories that two keys have in common.

@@ -116,6 +116,8 @@ func (l Layout) ComputeHeldBytes(size units.Bytes) units.Bytes {
 // IsMultipart reports whether an object of the given size is sent as an upload of at least two parts.
 func (l Layout) IsMultipart(size units.Bytes) bool { return size > l.PartSize(size) }
 
+func countParts(size, partSize units.Bytes) int64 { return int64(divideRoundingUp(size, partSize)) }
+
 func divideRoundingUp(dividend, divisor units.Bytes) units.Bytes {
 	return dividend/divisor + min(dividend%divisor, 1)
 }

@@ -40,9 +40,7 @@ func (o *openSegment) acceptsReuse(entry *Entry) bool {
 		return false
 	}
 	return !slices.ContainsFunc(entry.Origins, func(origin Origin) bool {
-		_, isFound := slices.BinarySearchFunc(o.Entries, origin.Key, func(other Entry, key string) int {
-			return strings.Compare(other.Key, key)
-		})
+		_, isFound := SearchEntries(o.Entries, origin.Key)
 		return isFound
 	})
 }

@@ -67,6 +67,8 @@ type Segmenter struct {
 	AllocateEntries func(capacity int) []Entry
 	// OtherWork is as in wire.ListTask.
 	OtherWork *wire.Volume
+	// Options must be set before the first sentinel.
+	Options decision.Options
 
 	layout Layout
 	emit   func(Output) error
@@ -78,9 +80,19 @@ type Segmenter struct {
 	// reusedBytes makes the segments of reused entries grow.
 	reusedBytes units.Bytes
 	// staged holds the open segments of sentinels and of their withdrawals.
-	staged    []*openSegment
-	sentinels sentinelTracker
-	failed    FailedPrefixes
+	staged []*openSegment
+	failed FailedPrefixes
+
+	// subtrees has one element for each directory from the root to the parent of the last key.
+	subtrees []subtree
+	// inheritedCount and closed are as in wire.ListCheckpoint.
+	inheritedCount int
+	closed         []*wire.OpenDirectory
+	// minSplitBytes is a size up to which no sentinel has its own segments.
+	minSplitBytes units.Bytes
+	// retiredKey is the last released sentinel with RoleAbsent. It needs no withdrawal at the destinations of retiredMask.
+	retiredKey  string
+	retiredMask uint32
 
 	// endsWithAbsence means that the last entry has RoleAbsent, so the next one may have the same key.
 	endsWithAbsence bool
@@ -100,16 +112,10 @@ func NewSegmenter(layout Layout, emit func(Output) error) *Segmenter {
 		DemandBytes: map[uint32]int64{}, Hashed: &wire.Volume{}, PrivateMasks: &wire.PrivateMasks{},
 	}
 	s.AllocateEntries = func(capacity int) []Entry { return make([]Entry, 0, capacity) }
-	s.sentinels.addEntry = s.addStagedEntry
-	s.sentinels.emitFullSegments = s.emitFullSegments
-	s.sentinels.emitAllSegments = func() error { return s.emitOpenSegments(true) }
-	s.sentinels.reserveIndexes = s.reserveIndexes
-	s.sentinels.minSplitBytes = s.computeSegmentBytes(0)
+	s.minSplitBytes = s.computeSegmentBytes(0)
 	return s
 }
 
-// SetOptions must precede the first sentinel.
-func (s *Segmenter) SetOptions(options decision.Options) { s.sentinels.options = options }
 
 // RestoreCheckpoint makes a new segmenter continue from checkpoint, which may be nil.
 func (s *Segmenter) RestoreCheckpoint(checkpoint *wire.ListCheckpoint) error {
@@ -117,10 +123,10 @@ func (s *Segmenter) RestoreCheckpoint(checkpoint *wire.ListCheckpoint) error {
 		return fmt.Errorf("%w: another release began the listing", ErrSegmentLost)
 	}
 	proto.Merge(s.totals, checkpoint)
-	s.totals.OpenDirectories, s.totals.ClosedDirectories = nil, nil
+	s.totals.OpenDirectories, s.totals.ClosedDirectories, s.totals.OpenSentinels = nil, nil, nil
 	s.totals.FailedPrefixes, s.totals.SelectionCounts = nil, nil
 	s.lastKey, s.failed = string(checkpoint.GetLastKey()), ReadFailedPrefixes(checkpoint)
-	return s.sentinels.restoreCheckpoint(checkpoint)
+	return s.restoreDirectories(checkpoint)
 }
 
 // AddEntry adds the next key in order. The segmenter sets Offset and Length, and the Role of an object that it splits.
@@ -139,7 +145,7 @@ func (s *Segmenter) AddEntry(entry Entry, isSentinel bool) error {
 		}
 	}
 	s.endsWithAbsence = entry.Role == RoleAbsent
-	if err := s.sentinels.leaveDirectories(CountSharedDirectories(s.lastKey, entry.Key) + 1); err != nil {
+	if err := s.leaveDirectories(CountSharedDirectories(s.lastKey, entry.Key) + 1); err != nil {
 		return err
 	}
 	isSplit := !isSentinel && s.spansSegments(&entry)
@@ -152,15 +158,15 @@ func (s *Segmenter) AddEntry(entry Entry, isSentinel bool) error {
 	s.lastKey = max(s.lastKey, entry.Key)
 	s.addPrivateMasks(&entry)
 	s.failed.AddEntry(&entry)
-	s.sentinels.enterDirectories(entry.Key, s.totals.NextIndex)
+	s.enterDirectories(entry.Key, s.totals.NextIndex)
 	if !isSentinel {
-		s.sentinels.subtrees[len(s.sentinels.subtrees)-1].addEntry(&entry)
+		s.subtrees[len(s.subtrees)-1].addEntry(&entry)
 	}
 	switch {
 	case isSplit:
 		return s.emitSegments([]Output{{Segment: Segment{Entries: []Entry{buildCompletion(entry)}}}}, true)
 	case isSentinel:
-		s.sentinels.open.addSentinel(entry)
+		s.addSentinel(entry)
 	case entry.Origins != nil:
 		s.reused.IsReuse = true
 		s.reusedBytes += entry.Size
@@ -201,6 +207,7 @@ func buildCompletion(entry Entry) Entry {
 func (s Segment) hasRole(role Role) bool { return len(s.Entries) == 1 && s.Entries[0].Role == role }
 
 // addStagedEntry extends only the last segment of a stage, so that the stage's keys ascend.
+// firstSegment is nil unless a sentinel can precede other segments.
 func (s *Segmenter) addStagedEntry(entry Entry, stage Stage, firstSegment *uint64) {
 	var last *openSegment
 	for _, open := range s.staged {
@@ -282,7 +289,7 @@ func (s *Segmenter) flushDirectories(keptCount int) error {
 	if err := s.emitFullSegments(); err != nil {
 		return err
 	}
-	if err := s.sentinels.leaveDirectories(keptCount); err != nil {
+	if err := s.leaveDirectories(keptCount); err != nil {
 		return err
 	}
 	if err := s.emitOpenSegments(true); err != nil || !s.lacksCheckpoint {
@@ -394,7 +401,7 @@ func (s *Segmenter) emitSegment(output Output, isResumable bool) error {
 	if s.lacksCheckpoint = !isResumable; isResumable {
 		output.Checkpoint = proto.CloneOf(s.totals)
 		output.Checkpoint.LastKey = []byte(s.lastKey)
-		s.sentinels.saveCheckpoint(output.Checkpoint)
+		s.saveDirectories(output.Checkpoint)
 		s.failed.saveCheckpoint(output.Checkpoint)
 	}
 	return s.emit(output)

@@ -1,64 +1,22 @@
 package manifest
 
 import (
-	"bytes"
+	"fmt"
 	"slices"
 	"strings"
 
-	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// A subtree summarizes the entries that the listing has found below one directory.
-type subtree struct {
-	// firstSegment is the lowest index of a segment that may hold one of them.
-	firstSegment uint64
-	// states is indexed by destination.
-	states [MaxDestinationCount]decision.Directory
-}
-
-func (s *subtree) encodeDirectory() *wire.OpenDirectory {
-	states := make([]byte, len(s.states))
-	for index, state := range s.states {
-		states[index] = byte(state)
-	}
-	return &wire.OpenDirectory{FirstSegment: s.firstSegment, States: bytes.TrimRight(states, "\x00")}
-}
-
-func (s *subtree) addStates(directory *wire.OpenDirectory) {
-	for index, state := range directory.GetStates()[:min(len(directory.GetStates()), len(s.states))] {
-		s.states[index] |= decision.Directory(state)
-	}
-}
-
-func (s *subtree) addEntry(entry *Entry) {
-	for index := range entry.Decisions {
-		s.states[index] |= entry.Decisions[index].GetEffect()
-	}
-}
-
-// A sentinelTracker keeps each sentinel until the listing has left its directory, and so knows what it covers.
-type sentinelTracker struct {
-	options decision.Options
-	// subtrees has one element for each directory from the root to the parent of the last key.
-	subtrees []subtree
-	open     openSentinels
-	// inheritedCount and closed are as in wire.ListCheckpoint.
-	inheritedCount int
-	closed         []*wire.OpenDirectory
-	reserveIndexes func() (firstIndex uint64)
-	// addEntry receives each sentinel and withdrawal. firstSegment is nil unless a sentinel can precede other segments.
-	addEntry func(entry Entry, stage Stage, firstSegment *uint64)
-	// emitFullSegments bounds the open segments while many sentinels are released. emitAllSegments leaves none open.
-	emitFullSegments, emitAllSegments func() error
-	// minSplitBytes is a size up to which no sentinel has its own segments.
-	minSplitBytes units.Bytes
-	// retiredKey is the last released sentinel with RoleAbsent. It needs no withdrawal at the destinations of retiredMask.
-	retiredKey  string
-	retiredMask uint32
-}
+const (
+	// maxOpenSentinelCount bounds the sentinels that a checkpoint carries. A listing with more cannot resume until it has
+	// left their directories. It is also the number that are released between two looks for a full segment.
+	maxOpenSentinelCount = 64
+	// overflowMarker replaces the sentinels in a checkpoint from which no listing can resume.
+	overflowMarker = "overflowed"
+)
 
 // computeSentinelDepth returns the depth of the directory that a sentinel covers.
 // The marker of a nested copy covers the parent of its own directory.
@@ -70,62 +28,86 @@ func computeSentinelDepth(key string) int {
 	return strings.Count(directory, "/")
 }
 
+// addSentinel requires that the directories of sentinel are open.
+func (s *Segmenter) addSentinel(sentinel Entry) {
+	recentCount := 0
+	for depth := range s.subtrees {
+		recentCount += len(s.subtrees[depth].recent)
+	}
+	for depth := 0; depth < len(s.subtrees) && recentCount == maxOpenSentinelCount; depth++ {
+		s.subtrees[depth].moveToOverflow()
+	}
+	s.subtrees[computeSentinelDepth(sentinel.Key)].addSentinel(sentinel)
+}
+
 // enterDirectories opens the directories of key that are not open yet.
-func (t *sentinelTracker) enterDirectories(key string, segmentIndex uint64) {
-	for depth := strings.Count(key, "/"); len(t.subtrees) <= depth; {
-		t.subtrees = append(t.subtrees, subtree{firstSegment: segmentIndex})
+func (s *Segmenter) enterDirectories(key string, segmentIndex uint64) {
+	for depth := strings.Count(key, "/"); len(s.subtrees) <= depth; {
+		s.subtrees = append(s.subtrees, subtree{firstSegment: segmentIndex})
 	}
 }
 
-// leaveDirectories closes all but the first keptCount directories, and releases their sentinels.
-func (t *sentinelTracker) leaveDirectories(keptCount int) error {
-	for depth := len(t.subtrees) - 1; depth >= keptCount; depth-- {
-		if depth < t.inheritedCount {
-			if err := t.closeInherited(depth); err != nil {
-				return err
-			}
-			continue
+// leaveDirectories closes all but the first keptCount directories.
+func (s *Segmenter) leaveDirectories(keptCount int) (err error) {
+	for depth := len(s.subtrees) - 1; depth >= keptCount && err == nil; depth-- {
+		if depth < s.inheritedCount {
+			err = s.closeInherited(depth)
+		} else {
+			err = s.closeDirectory(depth)
 		}
-		hasSiblings, maySpanSegments := t.open.describeDirectory(depth, t.minSplitBytes)
-		// A failure withholds whole segments. That of a neighbouring directory must not withhold only some siblings.
-		isolate := func() error {
-			if depth == 0 || !hasSiblings || !maySpanSegments {
-				return nil
-			}
-			return t.emitAllSegments()
-		}
-		if err := isolate(); err != nil {
+	}
+	return err
+}
+
+// closeDirectory leaves the innermost directory, and releases its sentinels in key order.
+func (s *Segmenter) closeDirectory(depth int) error {
+	directory := &s.subtrees[depth]
+	hasSiblings, maySpanSegments := directory.describeSentinels(s.minSplitBytes)
+	// A failure withholds whole segments. That of a neighbouring directory must not withhold only some siblings.
+	isIsolated := depth > 0 && hasSiblings && maySpanSegments
+	if isIsolated {
+		if err := s.emitOpenSegments(true); err != nil {
 			return err
 		}
-		closed := t.subtrees[depth]
-		err := t.open.closeDirectory(depth, func(sentinel *Entry, siblings *siblingStates) {
-			sentinel.HasSiblings = hasSiblings
-			t.releaseSentinel(sentinel, depth, siblings)
-			closed.addEntry(sentinel)
-		}, t.emitFullSegments)
+	}
+	closed := subtree{states: directory.states}
+	releaseSentinels := func(sentinels []Entry) {
+		for i := range sentinels {
+			sentinels[i].HasSiblings = hasSiblings
+			s.releaseSentinel(&sentinels[i], depth)
+			closed.addEntry(&sentinels[i])
+		}
+	}
+	for _, batch := range directory.overflowed {
+		segment, err := DecodeSegment(batch)
 		if err != nil {
+			return fmt.Errorf("decode the open sentinels of depth %d: %w", depth, err)
+		}
+		releaseSentinels(segment.Entries)
+		if err := s.emitFullSegments(); err != nil {
 			return err
 		}
-		t.subtrees = t.subtrees[:depth]
-		for index := 0; depth > 0 && index < len(closed.states); index++ {
-			t.subtrees[depth-1].states[index] |= closed.states[index]
-		}
-		if err := isolate(); err != nil {
-			return err
-		}
+	}
+	releaseSentinels(directory.recent)
+	s.subtrees = s.subtrees[:depth]
+	for index := 0; depth > 0 && index < len(closed.states); index++ {
+		s.subtrees[depth-1].states[index] |= closed.states[index]
+	}
+	if isIsolated {
+		return s.emitOpenSegments(true)
 	}
 	return nil
 }
 
 // releaseSentinel applies decision.DecideSentinel at each destination.
-func (t *sentinelTracker) releaseSentinel(sentinel *Entry, depth int, siblings *siblingStates) {
+func (s *Segmenter) releaseSentinel(sentinel *Entry, depth int) {
 	withdrawalStage := Stage{PublishLast: true, Depth: depth, IsWithdrawal: true}
-	if sentinel.Key != t.retiredKey {
-		t.retiredKey, t.retiredMask = sentinel.Key, 0
+	if sentinel.Key != s.retiredKey {
+		s.retiredKey, s.retiredMask = sentinel.Key, 0
 	}
 	if sentinel.Role == RoleAbsent { // Its deletion precedes the other changes of its directory.
-		t.retiredMask |= sentinel.SelectMask(decision.Retiring)
-		t.addEntry(*sentinel, withdrawalStage, nil)
+		s.retiredMask |= sentinel.SelectMask(decision.Retiring)
+		s.addStagedEntry(*sentinel, withdrawalStage, nil)
 		return
 	}
 	source := decision.SourcePresent
@@ -134,47 +116,91 @@ func (t *sentinelTracker) releaseSentinel(sentinel *Entry, depth int, siblings *
 	} else if sentinel.Class == store.ClassOffline {
 		source = decision.SourceArchived
 	}
-	directory := t.subtrees[depth]
+	directory := &s.subtrees[depth]
 	withdrawal := sentinel.Clone()
 	withdrawal.Role, withdrawal.ParentModes, withdrawal.Length = RoleAbsent, "", 0
 	for index, own := range sentinel.Decisions {
-		state := directory.states[index] | siblings[index].GetOthers(own)
+		state := directory.states[index] | directory.siblings[index].GetOthers(own)
 		if source != decision.SourceArchived {
-			state |= siblings[index].GetArchivalEffect(directory.states[index], t.options)
+			state |= directory.siblings[index].GetArchivalEffect(directory.states[index], s.Options)
 		}
-		withdrawal.Decisions[index], sentinel.Decisions[index] = decision.DecideSentinel(own, source, state, t.options)
+		withdrawal.Decisions[index], sentinel.Decisions[index] = decision.DecideSentinel(own, source, state, s.Options)
 	}
-	withdrawal.SetDecisions(t.retiredMask, decision.Decision{Action: decision.Omit})
+	withdrawal.SetDecisions(s.retiredMask, decision.Decision{Action: decision.Omit})
 	if withdrawal.IsSelected() && sentinel.Kind != store.KindDirectory {
-		t.addEntry(withdrawal, withdrawalStage, nil)
+		s.addStagedEntry(withdrawal, withdrawalStage, nil)
 	}
 	var firstSegment *uint64
 	if depth > 0 {
-		firstSegment = &directory.firstSegment
+		firstSegment = new(directory.firstSegment)
 	}
 	if sentinel.IsSelected() {
-		t.addEntry(*sentinel, Stage{PublishLast: true, Depth: depth}, firstSegment)
+		s.addStagedEntry(*sentinel, Stage{PublishLast: true, Depth: depth}, firstSegment)
 	}
 }
 
-func (t *sentinelTracker) saveCheckpoint(checkpoint *wire.ListCheckpoint) {
-	checkpoint.OpenSentinels = t.open.encodeCheckpoint()
-	checkpoint.InheritedCount, checkpoint.ClosedDirectories = uint32(t.inheritedCount), slices.Clip(t.closed)
-	if slices.ContainsFunc(t.closed, func(closed *wire.OpenDirectory) bool { return len(closed.Sentinels) > 1 }) {
-		checkpoint.OpenSentinels, checkpoint.ClosedDirectories = []byte(overflowMarker), nil
+func (s *Segmenter) saveDirectories(checkpoint *wire.ListCheckpoint) {
+	var recent []Entry
+	isOverflowed := slices.ContainsFunc(s.closed, func(closed *wire.OpenDirectory) bool { return len(closed.Sentinels) > 1 })
+	if !isOverflowed {
+		checkpoint.ClosedDirectories = slices.Clip(s.closed)
 	}
-	for i := range t.subtrees {
-		checkpoint.OpenDirectories = append(checkpoint.OpenDirectories, t.subtrees[i].encodeDirectory())
+	for depth := range s.subtrees {
+		directory := &s.subtrees[depth]
+		checkpoint.OpenDirectories = append(checkpoint.OpenDirectories, directory.encodeDirectory())
+		recent, isOverflowed = append(recent, directory.recent...), isOverflowed || len(directory.overflowed) > 0
+	}
+	checkpoint.InheritedCount = uint32(s.inheritedCount)
+	if isOverflowed {
+		checkpoint.OpenSentinels = []byte(overflowMarker)
+	} else if len(recent) > 0 {
+		checkpoint.OpenSentinels = EncodeEntries(recent)
 	}
 }
 
-func (t *sentinelTracker) restoreCheckpoint(checkpoint *wire.ListCheckpoint) error {
-	t.inheritedCount, t.closed = int(checkpoint.GetInheritedCount()), slices.Clip(checkpoint.GetClosedDirectories())
-	for depth, open := range checkpoint.GetOpenDirectories() {
-		t.subtrees = append(t.subtrees, subtree{firstSegment: open.GetFirstSegment()})
-		t.subtrees[depth].addStates(open)
+func (s *Segmenter) restoreDirectories(checkpoint *wire.ListCheckpoint) error {
+	s.inheritedCount, s.closed = int(checkpoint.GetInheritedCount()), slices.Clip(checkpoint.GetClosedDirectories())
+	if err := s.importDirectories(checkpoint.GetOpenDirectories()); err != nil {
+		return err
 	}
 	// A directory that was closed before the checkpoint has no state.
-	t.enterDirectories(string(checkpoint.GetLastKey()), 0)
-	return t.open.restoreCheckpoint(checkpoint.GetOpenSentinels())
+	s.enterDirectories(string(checkpoint.GetLastKey()), 0)
+	switch string(checkpoint.GetOpenSentinels()) {
+	case "":
+		return nil
+	case overflowMarker:
+		return fmt.Errorf("%w: the listing stopped with more than %d open sentinels", ErrSegmentLost, maxOpenSentinelCount)
+	}
+	return s.importSentinels(checkpoint.OpenSentinels)
+}
+
+// importDirectories adds directories, which start at the root, to the open ones.
+func (s *Segmenter) importDirectories(directories []*wire.OpenDirectory) (err error) {
+	for depth := 0; depth < len(directories) && err == nil; depth++ {
+		if depth == len(s.subtrees) {
+			s.subtrees = append(s.subtrees, subtree{firstSegment: directories[depth].GetFirstSegment()})
+		}
+		err = s.importDirectory(depth, directories[depth])
+	}
+	return err
+}
+
+func (s *Segmenter) importDirectory(depth int, directory *wire.OpenDirectory) error {
+	for index, state := range directory.GetStates()[:min(len(directory.GetStates()), MaxDestinationCount)] {
+		s.subtrees[depth].states[index] |= decision.Directory(state)
+	}
+	return s.importSentinels(directory.GetSentinels()...)
+}
+
+func (s *Segmenter) importSentinels(batches ...[]byte) error {
+	for _, batch := range batches {
+		segment, err := DecodeSegment(batch)
+		if err != nil {
+			return fmt.Errorf("%w: the sentinels of a checkpoint or a shard: %w", ErrSegmentLost, err)
+		}
+		for _, sentinel := range segment.Entries {
+			s.addSentinel(sentinel)
+		}
+	}
+	return nil
 }

@@ -120,7 +120,7 @@ func TestSkippedArchivedSentinelIsWithdrawnAndDeferred(t *testing.T) {
 		entries = append(entries, output.Entries...)
 		return nil
 	})
-	segmenter.SetOptions(decision.Options{SkipsArchived: true})
+	segmenter.Options = decision.Options{SkipsArchived: true}
 	sentinel := buildSizedEntry("DONE", 0, 0)
 	sentinel.Class = store.ClassOffline
 	require.NoError(t, segmenter.AddEntry(sentinel, true))
