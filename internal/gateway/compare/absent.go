@@ -45,7 +45,7 @@ func (c *Config) addAbsentKeys(ranges pipeline.Stream[*keyRange]) pipeline.Strea
 		nextNeeded, stop := iter.Pull2(c.PreviousPasses.StreamNeeded(keys, c.hasSentinelGlobs()).Iterate(ctx))
 		defer stop()
 		m := &absentMerger{Config: c, emit: emit, nextNeeded: nextNeeded, previousKey: keys.StartAfter}
-		m.failedPrefixes = manifest.ReadFailedPrefixes(c.Checkpoint)
+		m.failedPrefixes = slices.Clone(c.Checkpoint.GetFailedPrefixes())
 		if m.needed, err, _ = nextNeeded(); err != nil {
 			return err
 		}

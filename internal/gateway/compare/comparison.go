@@ -30,7 +30,6 @@ type comparison struct {
 
 	getChecksum   func() (checksum.Digest, error)
 	getAttributes func() (store.Attributes, error)
-	hasCRC        func(expected string) (bool, error)
 	// readDigest is zero until hasChecksum has read the source object.
 	readDigest checksum.Digest
 	// hasReceiptChecksum is as in manifest.Entry, for the result of getChecksum.
@@ -46,9 +45,6 @@ func (c *comparison) decideCopies(ctx context.Context) error {
 		attributes.RestoreModTime(&entry.Object)
 		return attributes, err
 	})
-	c.hasCRC = func(expected string) (bool, error) {
-		return store.HasCRC(ctx, c.hasher.objects, entry.Object, expected)
-	}
 	for _, inspected := range c.copies {
 		index := inspected.destinationIndex
 		if entry.Role == manifest.RoleRange { // Its completion decides on the key.
@@ -118,7 +114,7 @@ func (c *comparison) compareBytes(ctx context.Context, inspected inspectedCopy) 
 	}
 	digest, err := c.getChecksum()
 	if err == nil && inspected.ArchivedCrc != "" {
-		return c.hasCRC(inspected.ArchivedCrc)
+		return store.HasCRC(ctx, c.hasher.objects, c.entry.Object, inspected.ArchivedCrc)
 	}
 	return inspected.IsArchivedCopy || slices.Equal(inspected.Checksum, digest[:]), err
 }

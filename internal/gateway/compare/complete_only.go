@@ -120,11 +120,7 @@ func (m *completionMarker) resolveStates(ctx context.Context, entries []manifest
 	}
 	isPreferred := func(sentinel *store.Object) bool { return m.classifySentinel(sentinel) == hasSentinel }
 	for _, key := range [...]string{entries[0].Key, entries[len(entries)-1].Key} {
-		for end, best := 0, hasNoSentinel; end <= len(key) && best != hasSentinel; end++ {
-			directory := key[:end]
-			if end > 0 && key[end-1] != '/' {
-				continue
-			}
+		for _, directory := range slices.AppendSeq([]string{""}, manifest.IterateParents(key)) {
 			state, isKnown := previous[directory]
 			if state = max(state, m.states[directory]); !isKnown && state != hasSentinel {
 				sentinel, err := m.finder.FindSentinel(ctx, directory, isPreferred)
@@ -133,7 +129,9 @@ func (m *completionMarker) resolveStates(ctx context.Context, entries []manifest
 				}
 				state = max(state, m.classifySentinel(sentinel))
 			}
-			m.states[directory], best = state, max(best, state)
+			if m.states[directory] = state; state == hasSentinel {
+				break
+			}
 		}
 	}
 	return nil
@@ -144,10 +142,8 @@ func getDirectory(key string) string { return key[:strings.LastIndexByte(key, '/
 
 func (m *completionMarker) getCompleteness(key string) completeness {
 	best := m.states[""]
-	for end := range len(key) {
-		if key[end] == '/' {
-			best = max(best, m.states[key[:end+1]])
-		}
+	for directory := range manifest.IterateParents(key) {
+		best = max(best, m.states[directory])
 	}
 	return best
 }
@@ -174,8 +170,7 @@ func (m *completionMarker) markEntry(entry *manifest.Entry) {
 func (m *completionMarker) failRequiredDirectories(entries []manifest.Entry) []manifest.Entry {
 	for lastKey := entries[len(entries)-1].Key; len(m.required) > 0 && m.required[0] <= lastKey; m.required = m.required[1:] {
 		directory := m.required[0]
-		index, isListed := slices.BinarySearchFunc(entries, directory,
-			func(entry manifest.Entry, key string) int { return strings.Compare(entry.Key, key) })
+		index, isListed := manifest.SearchEntries(entries, directory)
 		switch {
 		case strings.HasPrefix(entries[index].Key, directory) && m.getCompleteness(directory) != hasNoSentinel:
 		case !isListed:

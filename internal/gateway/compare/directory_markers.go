@@ -2,10 +2,8 @@ package compare
 
 import (
 	"context"
-	"slices"
 	"strings"
 
-	"github.com/hopcopy/hopcopy/internal/base/bitmask"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -35,19 +33,13 @@ func (c *Config) omitDirectoryMarkers(ctx context.Context, reconciler *Reconcile
 }
 
 // selectCreations returns the destinations that get entry, and have no object under its key.
-func selectCreations(entry *manifest.Entry) (mask uint32) {
-	for index := range bitmask.IterateIndexes(entry.GetMask(decision.Send)) {
-		if entry.Decisions[index].Version == "" {
-			mask |= 1 << index
-		}
-	}
-	return mask
+func selectCreations(entry *manifest.Entry) uint32 {
+	return entry.FindMask(func(d *decision.Decision) bool { return d.Action == decision.Send && d.Version == "" })
 }
 
 // hasKeysBelow asks the source, unless matched has all keys and reaches prefix.
 func (c *Config) hasKeysBelow(ctx context.Context, matched *keyRange, prefix string) (bool, error) {
-	index, _ := slices.BinarySearchFunc(matched.entries, prefix,
-		func(entry manifest.Entry, key string) int { return strings.Compare(entry.Key, key) })
+	index, _ := manifest.SearchEntries(matched.entries, prefix)
 	if index < len(matched.entries) && len(c.ruleSets) == 0 && c.FileList == nil {
 		return strings.HasPrefix(matched.entries[index].Key, prefix), nil
 	}

@@ -52,7 +52,7 @@ func addDirectoryModes(page *wire.ListInventoryResponse, salt uint64, object *st
 func (r *inventoryReader) needsModeInspection(object *store.Object) bool {
 	previousKey := r.lastUpdatableKey
 	r.lastUpdatableKey = object.Key
-	parent := object.Key[:strings.LastIndexByte(object.Key, '/')+1]
+	parent := getDirectory(object.Key)
 	isFirstBelow := func(prefix string) bool { return previousKey == "" || !strings.HasPrefix(previousKey, prefix) }
 	return len(r.page.DirectoryModes) > 0 && isFirstBelow(parent) && r.matchesAnyDirectory(object,
 		func(prefix string, published, source uint32) bool { return published != source && isFirstBelow(prefix) })
@@ -103,7 +103,7 @@ func (r *inventoryReader) matchesAnyDirectory(object *store.Object,
 ) bool {
 	var mode uint32
 	for depth, prefix := range iterateDirectories(object) {
-		if listed, isListed := r.page.DirectoryModes[hashKey(r.salt, prefix)]; isListed {
+		if listed, isListed := r.page.DirectoryModes[hashKey(r.Salt, prefix)]; isListed {
 			mode = listed
 		}
 		if isMatch(prefix, mode, uint32(object.ParentModes[depth])) {

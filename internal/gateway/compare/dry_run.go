@@ -3,6 +3,7 @@ package compare
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -54,10 +55,10 @@ func listFreedNames(entries []manifest.Entry) freedNames {
 	names := freedNames{}
 	for i := range entries {
 		entry := &entries[i]
-		mask := entry.GetMask(decision.Delete)
-		for end := 1; mask != 0 && end <= len(entry.Key); end++ {
-			if end == len(entry.Key) || entry.Key[end-1] == '/' {
-				names[entry.Key[:end]] |= mask
+		if mask := entry.GetMask(decision.Delete); mask != 0 {
+			names[entry.Key] |= mask
+			for directory := range manifest.IterateParents(entry.Key) {
+				names[directory] |= mask
 			}
 		}
 	}
@@ -67,10 +68,8 @@ func listFreedNames(entries []manifest.Entry) freedNames {
 // getMask returns the destinations at which a deletion removes a file above key, or a directory named key.
 func (n freedNames) getMask(key string) uint32 {
 	mask := n[key+"/"]
-	for end := range len(key) {
-		if key[end] == '/' {
-			mask |= n[key[:end]]
-		}
+	for directory := range manifest.IterateParents(key) {
+		mask |= n[strings.TrimSuffix(directory, "/")]
 	}
 	return mask
 }
@@ -79,49 +78,36 @@ func (n freedNames) getMask(key string) uint32 {
 // Later entries remain, so that the quote is that of a destination with enough space.
 func (r *Reconciler) failOverflowingKeys(batches pipeline.Stream[[]manifest.Entry]) pipeline.Stream[[]manifest.Entry] {
 	return func(ctx context.Context, emit func([]manifest.Entry) error) error {
-		budgets := make([]spaceBudget, len(r.destinations))
-		err := pipeline.VisitIndexes(ctx, len(budgets), objectConcurrency, func(ctx context.Context, index int) error {
+		freeBytes := slices.Repeat([]units.Bytes{math.MaxInt64}, len(r.destinations))
+		err := pipeline.VisitIndexes(ctx, len(freeBytes), objectConcurrency, func(ctx context.Context, index int) error {
 			request := &wire.InspectObjectsRequest{Segment: manifest.EncodeEntries(nil), CheckOnly: true}
 			response, err := r.destinations[index].InspectObjects(ctx, request)
 			if err == nil && response.FreeBytes != nil {
-				budgets[index] = spaceBudget{
-					destinationName: r.spec.FormatDestination(index), isLimited: true, freeBytes: units.Bytes(*response.FreeBytes),
-				}
+				freeBytes[index] = units.Bytes(*response.FreeBytes)
 			}
 			return err
 		})
 		if err != nil {
 			return fmt.Errorf("read the free space of the destinations: %w", err)
 		}
+		// newBytes omits replacements, each of which needs its space only until it has freed that of the previous version.
+		newBytes := make([]units.Bytes, len(freeBytes))
 		return batches(ctx, func(entries []manifest.Entry) error {
 			for i := range entries {
-				for destinationIndex := range bitmask.IterateIndexes(entries[i].GetNeedMask()) {
-					budgets[destinationIndex].addEntry(&entries[i], destinationIndex)
+				for index := range bitmask.IterateIndexes(entries[i].GetNeedMask()) {
+					neededBytes := newBytes[index] + entries[i].Size
+					if entries[i].Decisions[index].IsNew {
+						newBytes[index] = neededBytes
+					}
+					if neededBytes > freeBytes[index] {
+						entries[i].FailDestinations(1<<index, decision.Rejected, fmt.Sprintf("the copy cannot fit: %s has %v free, "+
+							"and needs %v up to this key", r.spec.FormatDestination(index), freeBytes[index], neededBytes))
+						freeBytes[index] = math.MaxInt64
+					}
 				}
 			}
 			return emit(entries)
 		})
-	}
-}
-
-type spaceBudget struct {
-	destinationName string
-	isLimited       bool
-	freeBytes       units.Bytes
-	// newBytes omits replacements, each of which needs its space only until it has freed that of the previous version.
-	newBytes units.Bytes
-}
-
-func (b *spaceBudget) addEntry(entry *manifest.Entry, destinationIndex int) {
-	neededBytes := b.newBytes + entry.Size
-	if entry.Decisions[destinationIndex].IsNew {
-		b.newBytes = neededBytes
-	}
-	if b.isLimited && neededBytes > b.freeBytes {
-		b.isLimited = false
-		cause := fmt.Sprintf("the copy cannot fit: %s has %v free, and needs %v up to this key",
-			b.destinationName, b.freeBytes, neededBytes)
-		entry.FailDestinations(1<<destinationIndex, decision.Rejected, cause)
 	}
 }
 

@@ -44,11 +44,10 @@ func (c *Config) checkWholeListing(ctx context.Context) (err error) {
 	return err
 }
 
-// protectReceipts returns a configuration in which an empty source does not erase the proof of what was delivered once.
-func (c *Config) protectReceipts(ctx context.Context) (_ *Config, err error) {
-	protected := *c
+// mayRetireReceipts is RetiresReceipts, except that an empty source does not erase the proof of what was delivered once.
+func (c *Config) mayRetireReceipts(ctx context.Context) (bool, error) {
 	if c.options.DeliversOnce && c.RetiresReceipts {
-		protected.RetiresReceipts, err = containsFile(ctx, c.Source)
+		return containsFile(ctx, c.Source)
 	}
-	return &protected, err
+	return c.RetiresReceipts, nil
 }

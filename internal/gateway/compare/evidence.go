@@ -10,6 +10,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
+	"github.com/hopcopy/hopcopy/internal/job/selection"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
@@ -121,7 +122,7 @@ func (r *InventoryServer) hasOwnCopyBelow(ctx context.Context, directory string)
 	if err != nil {
 		return false, err
 	}
-	for stored, err := range table.Iterate(ctx, directory, strings.TrimSuffix(directory, "/")+"0") {
+	for stored, err := range table.Iterate(ctx, directory, selection.FindDirectoryEnd(directory)) {
 		if err != nil || !strings.HasPrefix(stored.Key, directory) {
 			return false, err
 		}

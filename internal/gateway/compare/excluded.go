@@ -9,6 +9,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/bitmask"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
+	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/selection"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
@@ -77,11 +78,7 @@ func (m *absentMerger) countSelectedDirectories(ctx context.Context, key string,
 		cache.isSelected = map[string]bool{}
 	}
 	maps.DeleteFunc(cache.isSelected, func(prefix string, _ bool) bool { return !strings.HasPrefix(key, prefix) })
-	for end := range len(key) {
-		if key[end] != '/' {
-			continue
-		}
-		prefix := key[:end+1]
+	for prefix := range manifest.IterateParents(key) {
 		if _, isCached := cache.isSelected[prefix]; !isCached {
 			if cache.isSelected[prefix], err = m.hasSelectedKey(ctx, prefix, cache.matcher); err != nil {
 				return 0, fmt.Errorf("list the source directory %q: %w", prefix, err)
@@ -103,7 +100,7 @@ func (c *Config) hasSelectedKey(ctx context.Context, prefix string, own *selecti
 	} else if !c.matcher.IsIncluded(prefix, true) || !own.IsIncluded(prefix, true) {
 		return false, nil
 	}
-	keys := store.KeyRange{StartAfter: strings.TrimSuffix(prefix, "/"), LastKey: strings.TrimSuffix(prefix, "/") + "0"}
+	keys := store.KeyRange{StartAfter: strings.TrimSuffix(prefix, "/"), LastKey: selection.FindDirectoryEnd(prefix)}
 	for object, err := range c.Source.List(ctx, keys) {
 		if err != nil {
 			return true, ignoreObjectFailure(err)

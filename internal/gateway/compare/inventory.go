@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync"
 
+	"github.com/hopcopy/hopcopy/internal/gateway/split"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -36,16 +38,23 @@ func receivePage(ctx context.Context, pages <-chan pageResult) (*wire.ListInvent
 	}
 }
 
-// inventoryReader is the source's view of one destination's inventory.
+// inventoryReader is the source's view of one destination's inventory. It stays one page ahead of the comparison, and
+// skips the long gaps in which the source has no key and the job can retire no receipt.
 type inventoryReader struct {
-	salt uint64
+	*Config
+	destination Destination
+	calls       *sync.WaitGroup
+	// request is in flight, and pages receives its result.
+	request *wire.ListInventoryRequest
+	pages   chan pageResult
+	policy  seekPolicy
+
 	// previousKey is the key of the last call of matchObject.
 	previousKey string
 	// lastUpdatableKey is the last unchanged object whose update would set the modes of its directories.
 	lastUpdatableKey string
 	// lastExposedKey is the last object for which isFirstExposed was true.
 	lastExposedKey string
-	fetcher        *pageFetcher
 	// pageStart precedes the keys of page. The job has no use for those between it and the previous page.
 	pageStart string
 	page      *wire.ListInventoryResponse
@@ -61,20 +70,48 @@ type inventoryReader struct {
 	nextMissingIndex int
 }
 
-func newInventoryReader(salt uint64, fetcher *pageFetcher) *inventoryReader {
-	return &inventoryReader{salt: salt, fetcher: fetcher, offsets: map[uint32]uint32{}}
+func (r *inventoryReader) requestPage(ctx context.Context, request *wire.ListInventoryRequest) {
+	r.request, request.LastKey = request, []byte(r.Cursor.GetLastKey())
+	r.calls.Go(func() {
+		page, err := r.destination.ListInventory(ctx, request)
+		if length := len(page.GetFingerprints()); length%fingerprintSize != 0 {
+			err = fmt.Errorf("inventory page has %d bytes, expected a multiple of %d", length, fingerprintSize)
+		}
+		r.pages <- pageResult{page, err}
+	})
 }
 
-// advancePage makes the page cover the keys that follow key. nextKey is the source's next key, or "" at its end.
-func (r *inventoryReader) advancePage(ctx context.Context, key, nextKey string) (err error) {
-	if r.page == nil || r.endsAt(key) {
-		r.pageStart = string(r.fetcher.request.GetStartAfter())
-		r.page, err = r.fetcher.takePage(ctx, nextKey)
-		r.offset = 0
-		r.nextMissingIndex = 0
-		clear(r.offsets)
+// findRetirableKey returns a lower bound on the keys after the page whose receipts the job may retire, or "" for none.
+func (r *inventoryReader) findRetirableKey() string {
+	if !r.RetiresReceipts || len(r.page.NextReceiptKey) == 0 {
+		return ""
 	}
-	return err
+	candidate, _ := selectRetirable(&r.matcher, r.options).FindCandidate(string(r.page.NextReceiptKey))
+	return candidate
+}
+
+// advancePage makes the page cover the keys that follow key, and requests the next one.
+// nextKey is the source's next key, or "" at its end.
+func (r *inventoryReader) advancePage(ctx context.Context, key, nextKey string) (err error) {
+	if r.page != nil && !r.endsAt(key) {
+		return nil
+	}
+	r.pageStart, r.offset, r.nextMissingIndex = string(r.request.GetStartAfter()), 0, 0
+	clear(r.offsets)
+	if r.page, err = receivePage(ctx, r.pages); err != nil || len(r.page.GetLastKey()) == 0 {
+		return err
+	}
+	request := buildNextRequest(r.request, r.page)
+	switch neededKey := selectLowerKey(nextKey, r.findRetirableKey()); {
+	case neededKey == "":
+		return nil
+	case split.FindPredecessor(neededKey) <= string(r.page.LastKey):
+		r.policy.endGap()
+	case r.policy.addUseless(int(r.request.Limit)):
+		request = BuildFirstRequest(r.Salt, []byte(split.FindPredecessor(neededKey)))
+	}
+	r.requestPage(ctx, request)
+	return nil
 }
 
 // endsAt reports whether another page starts after key.

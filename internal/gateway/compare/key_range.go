@@ -39,9 +39,8 @@ type keyRange struct {
 
 // isSelected reports whether the range has an entry of key that concerns the destination.
 func (r *keyRange) isSelected(key string, destinationIndex int) bool {
-	index := sort.Search(len(r.entries), func(i int) bool { return r.entries[i].Key >= key })
-	return index < len(r.entries) && r.entries[index].Key == key &&
-		r.entries[index].Decisions[destinationIndex].Action != decision.Omit
+	index, isFound := manifest.SearchEntries(r.entries, key)
+	return isFound && r.entries[index].Decisions[destinationIndex].Action != decision.Omit
 }
 
 // A rangeMatcher compares the listing with the inventories.
@@ -50,6 +49,8 @@ type rangeMatcher struct {
 	inventories []*inventoryReader
 	startAfter  string
 	emit        func(*keyRange) error
+	// retiresReceipts is the result of mayRetireReceipts.
+	retiresReceipts bool
 	// hashed is what the listing has undertaken to hash itself.
 	hashed wire.Volume
 }
@@ -61,18 +62,27 @@ func (c *Config) matchInventories(batches pipeline.Stream[[]manifest.Entry]) pip
 		defer fetchers.Wait()
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		guarded, err := c.protectReceipts(ctx)
+		retiresReceipts, err := c.mayRetireReceipts(ctx)
 		if err != nil {
 			return err
 		}
-		m := &rangeMatcher{Config: guarded, startAfter: string(c.Checkpoint.GetLastKey()), emit: emit}
+		m := &rangeMatcher{
+			Config:          c,
+			startAfter:      string(c.Checkpoint.GetLastKey()),
+			emit:            emit,
+			retiresReceipts: retiresReceipts,
+		}
+		firstKey := max(m.startAfter, findSelectionStart(selectRetirable(&c.matcher, c.options)))
 		for _, destination := range c.Destinations {
-			fetcher := &pageFetcher{Config: c, destination: destination, calls: &fetchers, pages: make(chan pageResult, 1)}
-			fetcher.requestPage(
-				ctx,
-				BuildFirstRequest(c.Salt, []byte(max(m.startAfter, findSelectionStart(selectRetirable(&c.matcher, c.options))))),
-			)
-			m.inventories = append(m.inventories, newInventoryReader(c.Salt, fetcher))
+			inventory := &inventoryReader{
+				Config:      c,
+				destination: destination,
+				calls:       &fetchers,
+				pages:       make(chan pageResult, 1),
+				offsets:     map[uint32]uint32{},
+			}
+			inventory.requestPage(ctx, BuildFirstRequest(c.Salt, []byte(firstKey)))
+			m.inventories = append(m.inventories, inventory)
 		}
 		err = batches(ctx, func(entries []manifest.Entry) (err error) {
 			c.hasFile.Store(c.hasFile.Load() || slices.ContainsFunc(entries, isSelectedFile))
@@ -94,14 +104,14 @@ func (c *Config) matchInventories(batches pipeline.Stream[[]manifest.Entry]) pip
 // emitRemainder covers the rest of the shard, for as long as a destination may have receipts to retire.
 func (m *rangeMatcher) emitRemainder(ctx context.Context) error {
 	end := m.Cursor.GetLastKey()
-	if !m.RetiresReceipts {
+	if !m.retiresReceipts {
 		return m.emit(
 			&keyRange{startAfter: m.startAfter, lastKey: end, nextKey: m.getKeyAfterShard(), copies: m.newCopyDetector(end)},
 		)
 	}
 	for isFinished := end != "" && m.startAfter >= end; !isFinished; isFinished = m.startAfter == end {
 		for _, inventory := range m.inventories {
-			if inventory.endsAt(m.startAfter) && inventory.fetcher.findRetirableKey(inventory.page) == "" {
+			if inventory.endsAt(m.startAfter) && inventory.findRetirableKey() == "" {
 				inventory.page = &wire.ListInventoryResponse{}
 			}
 		}
@@ -240,7 +250,7 @@ func (m *rangeMatcher) classifySource(entry *manifest.Entry) decision.Source {
 }
 
 func (m *rangeMatcher) findReceiptedKeys(matched *keyRange) (err error) {
-	if !m.RetiresReceipts {
+	if !m.retiresReceipts {
 		return nil
 	}
 	for index, inventory := range m.inventories {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
@@ -183,7 +182,7 @@ func (m *absentMerger) classifyMount(ctx context.Context, key string) (_ decisio
 	if m.knownMounts == nil {
 		return decision.SourceAbsent, nil
 	}
-	prefix := key[:strings.LastIndexByte(key, '/')+1]
+	prefix := getDirectory(key)
 	if m.lastMount == nil || m.lastMount.prefix != prefix {
 		var destinationNames []string
 		for i := range m.matched.receiptedKeys {
@@ -207,5 +206,3 @@ func (m *absentMerger) classifyMount(ctx context.Context, key string) (_ decisio
 		key, mount.point, store.MetadataDirectory, m.knownMounts.directory, m.knownMounts.formatName(mount.point))
 	return decision.SourceUnmounted, nil
 }
-
-// reportUnknownMount names the first key that a destination keeps only because its mount is unknown.

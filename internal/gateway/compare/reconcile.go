@@ -101,10 +101,7 @@ func (r *Reconciler) reconcileEntries(ctx context.Context, entries []manifest.En
 	if current == duringTransfer {
 		request.Layout = manifest.EncodeLayout(r.layout)
 	}
-	staged, err := r.inspectDestinations(ctx, entries, masks, request)
-	if err == nil {
-		err = r.applyReplies(ctx, entries, masks, staged, current)
-	}
+	staged, err := r.decideAgain(ctx, entries, masks, request, current)
 	if err != nil || r.options.Existing != decision.UpdateExisting {
 		return staged, err
 	}
@@ -119,14 +116,21 @@ func (r *Reconciler) reconcileEntries(ctx context.Context, entries []manifest.En
 		}
 	}
 	request.SearchesOtherRoots = true
-	replies, err := r.inspectDestinations(ctx, entries, searchMasks, request)
-	if err == nil {
-		err = r.applyReplies(ctx, entries, searchMasks, replies, current)
-	}
-	if err != nil {
+	if _, err := r.decideAgain(ctx, entries, searchMasks, request, current); err != nil {
 		return nil, err
 	}
 	return staged, r.applySendersRecord(ctx, entries, masks, request, current)
+}
+
+// decideAgain is inspectDestinations and applyReplies.
+func (r *Reconciler) decideAgain(ctx context.Context, entries []manifest.Entry, masks []uint32,
+	request *wire.InspectObjectsRequest, current stage, recorded ...[]receipt.Receipt,
+) (StagedParts, error) {
+	replies, err := r.inspectDestinations(ctx, entries, masks, request, recorded...)
+	if err != nil {
+		return nil, err
+	}
+	return replies, r.applyReplies(ctx, entries, masks, replies, current)
 }
 
 // inspectDestinations sends each destination a copy of request with the entries whose element of masks has it.

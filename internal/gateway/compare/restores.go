@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
@@ -25,7 +26,7 @@ type Restores struct {
 	listedMask uint32
 	limiter    *rate.Limiter
 	// slots bounds the fees that all ranges of a listing reserve at once.
-	slots chan struct{}
+	slots *semaphore.Weighted
 }
 
 // NewRestores returns nil without a plan, or for a source without archives.
@@ -37,7 +38,7 @@ func NewRestores(source store.Store, tier hopcopyv1.RestoreTier, plan *hopcopyv1
 	}
 	return &Restores{
 		restorer: restorer, listedMask: ^unlistedMask, limiter: rate.NewLimiter(store.MaxRestoreRate, 1),
-		slots: make(chan struct{}, objectConcurrency),
+		slots: semaphore.NewWeighted(objectConcurrency),
 		terms: store.RestoreTerms{
 			IsBulk: tier == hopcopyv1.RestoreTier_RESTORE_TIER_BULK, Days: int(plan.Days),
 			HoldTime: units.ConvertSeconds(plan.HoldSeconds),
@@ -49,13 +50,10 @@ func NewRestores(source store.Store, tier hopcopyv1.RestoreTier, plan *hopcopyv1
 func (c *Config) isQuotingRestores() bool { return c.selection.RestoresArchives() && c.Restores == nil }
 
 // findArchivedMask returns the destinations that defer entry because it is archived.
-func findArchivedMask(entry *manifest.Entry) (mask uint32) {
-	for index, decided := range entry.Decisions {
-		if decided.Action == decision.Defer && decided.Reason == decision.Archived {
-			mask |= 1 << index
-		}
-	}
-	return mask
+func findArchivedMask(entry *manifest.Entry) uint32 {
+	return entry.FindMask(
+		func(d *decision.Decision) bool { return d.Action == decision.Defer && d.Reason == decision.Archived },
+	)
 }
 
 // restoreEntries requests or quotes the restores of the entries, and extends their restored copies.
@@ -90,12 +88,10 @@ func (c *Config) restoreEntries(ctx context.Context, entries []manifest.Entry) e
 }
 
 func (r *Restores) restoreObject(ctx context.Context, object store.Object) error {
-	select {
-	case r.slots <- struct{}{}:
-		defer func() { <-r.slots }()
-	case <-ctx.Done():
-		return ctx.Err()
+	if err := r.slots.Acquire(ctx, 1); err != nil {
+		return err
 	}
+	defer r.slots.Release(1)
 	if object.Class == store.ClassOffline {
 		if err := r.limiter.Wait(ctx); err != nil {
 			return err

@@ -22,11 +22,9 @@ func (r *Reconciler) applySendersRecord(ctx context.Context, entries []manifest.
 	var entryIndexes []int
 	openMasks, recordedMasks := make([]uint32, len(entries)), make([]uint32, len(entries))
 	for i := range entries {
-		for index := range bitmask.IterateIndexes(masks[i]) {
-			if entries[i].Decisions[index].Reason == decision.ForeignObject {
-				openMasks[i] |= 1 << index
-			}
-		}
+		openMasks[i] = masks[i] & entries[i].FindMask(
+			func(d *decision.Decision) bool { return d.Reason == decision.ForeignObject },
+		)
 		if openMasks[i] != 0 {
 			lookup.Keys, entryIndexes = append(lookup.Keys, entries[i].Key), append(entryIndexes, i)
 		}
@@ -52,11 +50,8 @@ func (r *Reconciler) applySendersRecord(ctx context.Context, entries []manifest.
 	if err := history.NewIndex(r.work, r.job.SourceID).RunLookup(ctx, lookup); err != nil {
 		return err
 	}
-	replies, err := r.inspectDestinations(ctx, entries, recordedMasks, request, recorded...)
-	if err != nil {
-		return err
-	}
-	return r.applyReplies(ctx, entries, recordedMasks, replies, current)
+	_, err := r.decideAgain(ctx, entries, recordedMasks, request, current, recorded...)
+	return err
 }
 
 // restoreReceipt fails unless the record has all that shows the copy to be unmodified.

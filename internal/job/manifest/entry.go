@@ -2,6 +2,7 @@
 package manifest
 
 import (
+	"iter"
 	"slices"
 	"sort"
 	"strings"
@@ -185,4 +186,15 @@ func CountSharedDirectories(first, second string) int {
 // GetParentPrefix returns the directory that holds key, with its final "/", or "" for the root.
 func GetParentPrefix(key string) string {
 	return key[:strings.LastIndexByte(strings.TrimSuffix(key, "/"), '/')+1]
+}
+
+// IterateParents yields each prefix of key that ends in "/", the shortest first. It omits the root.
+func IterateParents(key string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for end := range len(key) {
+			if key[end] == '/' && !yield(key[:end+1]) {
+				return
+			}
+		}
+	}
 }

@@ -116,7 +116,6 @@ func NewSegmenter(layout Layout, emit func(Output) error) *Segmenter {
 	return s
 }
 
-
 // RestoreCheckpoint makes a new segmenter continue from checkpoint, which may be nil.
 func (s *Segmenter) RestoreCheckpoint(checkpoint *wire.ListCheckpoint) error {
 	if checkpoint.GetSegmentCount() > 0 && checkpoint.GetSegmentVersion() != s.totals.SegmentVersion {
@@ -125,7 +124,7 @@ func (s *Segmenter) RestoreCheckpoint(checkpoint *wire.ListCheckpoint) error {
 	proto.Merge(s.totals, checkpoint)
 	s.totals.OpenDirectories, s.totals.ClosedDirectories, s.totals.OpenSentinels = nil, nil, nil
 	s.totals.FailedPrefixes, s.totals.SelectionCounts = nil, nil
-	s.lastKey, s.failed = string(checkpoint.GetLastKey()), ReadFailedPrefixes(checkpoint)
+	s.lastKey, s.failed = string(checkpoint.GetLastKey()), slices.Clone(checkpoint.GetFailedPrefixes())
 	return s.restoreDirectories(checkpoint)
 }
 
@@ -402,7 +401,7 @@ func (s *Segmenter) emitSegment(output Output, isResumable bool) error {
 		output.Checkpoint = proto.CloneOf(s.totals)
 		output.Checkpoint.LastKey = []byte(s.lastKey)
 		s.saveDirectories(output.Checkpoint)
-		s.failed.saveCheckpoint(output.Checkpoint)
+		output.Checkpoint.FailedPrefixes = slices.Clone(s.failed)
 	}
 	return s.emit(output)
 }

@@ -141,7 +141,10 @@ func (s *Segmenter) releaseSentinel(sentinel *Entry, depth int) {
 
 func (s *Segmenter) saveDirectories(checkpoint *wire.ListCheckpoint) {
 	var recent []Entry
-	isOverflowed := slices.ContainsFunc(s.closed, func(closed *wire.OpenDirectory) bool { return len(closed.Sentinels) > 1 })
+	isOverflowed := slices.ContainsFunc(
+		s.closed,
+		func(closed *wire.OpenDirectory) bool { return len(closed.Sentinels) > 1 },
+	)
 	if !isOverflowed {
 		checkpoint.ClosedDirectories = slices.Clip(s.closed)
 	}

@@ -15,8 +15,6 @@ import (
 // BlockSize is the number of indexes that are reserved for one directory. Indexes are consecutive within a block.
 const BlockSize = 1 << 24
 
-
-
 // closeInherited leaves the innermost directory, which began in an earlier shard.
 func (s *Segmenter) closeInherited(depth int) error {
 	if err := s.emitOpenSegments(true); err != nil {
@@ -68,4 +66,3 @@ func (s *Segmenter) MergeShard(final *wire.ListCheckpoint) error {
 	}
 	return s.importDirectories(final.GetOpenDirectories())
 }
-
