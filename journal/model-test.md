@@ -97,3 +97,12 @@ No job could publish that copy again, so this was a deletion without `--delete`.
 | **The key is an ordinary failed key** (`Entry.IsMissing`) | Chosen. Its siblings and the sentinels above are still withheld. Its copy stays while the directory changes, as it does without a list |
 
 A listed key below an unreadable directory may exist, so it remains a sentinel.
+
+## Delivery files, restore tiers, countries and the watch
+
+The first three are drawn from a separate generator, so every other draw of a seed is unchanged. A watch runs only its first poll, against the
+real coordinator's state, and its submits are recorded and then run as ordinary jobs. A watch that keeps running submits from its own goroutines, so the model
+would have to start jobs in an order that it does not choose. That was not built.
+
+One build had four mutations: always the bulk tier, a country list that ignores the relay's, a scan of only the first level, and no check of a partner's name.
+Of 300 watch histories, 16 failed for the first, at least 3 for the second and 22 for the third. A saved history catches the fourth.

@@ -36,6 +36,10 @@ var policies = map[history.Policy]hopcopyv1.ExistingPolicy{
 	history.PolicyFail:    hopcopyv1.ExistingPolicy_EXISTING_POLICY_FAIL,
 }
 
+var restoreTiers = map[string]hopcopyv1.RestoreTier{
+	"bulk": hopcopyv1.RestoreTier_RESTORE_TIER_BULK, "standard": hopcopyv1.RestoreTier_RESTORE_TIER_STANDARD,
+}
+
 // noRemotes names no configuration file.
 const noRemotes remote.File = ""
 
@@ -43,6 +47,7 @@ func buildSpec(copied *history.Copy) *hopcopyv1.JobSpec {
 	spec := &hopcopyv1.JobSpec{
 		Source: buildLocation(copied.Source), MaxCostNanodollars: new(int64(units.RoundUpUSD(copied.MaxCostUSD))),
 		AssumeCompression: copied.AssumesCompression,
+		AllowCountries:    copied.AllowedCountries, DenyCountries: copied.DeniedCountries,
 		Selection: &hopcopyv1.Selection{
 			Rules: convertRules(copied.Rules), Existing: policies[copied.Existing], DeleteRemoved: copied.Deletes,
 			DeliverOnce: copied.DeliversOnce, SkipArchived: copied.SkipsArchived, MinAgeSeconds: copied.MinAge.Seconds(),
@@ -51,7 +56,7 @@ func buildSpec(copied *history.Copy) *hopcopyv1.JobSpec {
 	}
 	spec.Selection.Directories = selection.NewDirectories(copied.Directories...)
 	if copied.RestoresArchived {
-		spec.Selection.RestoreTier = hopcopyv1.RestoreTier_RESTORE_TIER_BULK
+		spec.Selection.RestoreTier = restoreTiers[copied.RestoreTier]
 	}
 	if copied.PublishesLast {
 		spec.Selection.PublishLast, spec.Selection.CompleteOnly = history.Sentinels, copied.IsCompleteOnly
@@ -93,8 +98,21 @@ type jobRun struct {
 	isPauseRequested, isCancelRequested atomic.Bool
 }
 
+// runCopy runs the step cp.
+func (w *world) runCopy(copied *history.Copy) {
+	spec := buildSpec(copied)
+	switch err := applyDeliveryFile(copied, spec); {
+	case err != nil:
+		w.addViolation("invalid delivery file", "%v", err)
+	case copied.IsWatch:
+		w.runWatch(copied, spec)
+	default:
+		w.runJob(copied, spec)
+	}
+}
+
 // runJob submits a job, and waits for its group unless it runs in the background.
-func (w *world) runJob(copied *history.Copy) {
+func (w *world) runJob(copied *history.Copy, spec *hopcopyv1.JobSpec) {
 	ctx, cancel := context.WithTimeout(w.ctx, jobTimeout*time.Duration(1+len(w.group)))
 	run := &jobRun{
 		world: w, ctx: ctx, spec: copied, predecessors: w.listPredecessors(copied),
@@ -106,13 +124,15 @@ func (w *world) runJob(copied *history.Copy) {
 		w.buckets.RunLocked(func() {
 			run.expected = w.model.StartJob(copied, w.isCopy(copied.Source), time.Now())
 			run.expected.SubmitTime, w.jobsByID[run.id] = submitTime, run.expected
+			if lacksRoute(copied) {
+				run.expected.RecordMissingRoute()
+			}
 		})
 	})
 	if len(run.predecessors) == 0 {
 		startJob()
 	}
 	w.faults.addJob(run)
-	spec := buildSpec(copied)
 	for _, destination := range spec.Destinations { // A history may select the withdrawn keys again.
 		destination.ResendsWithdrawn = w.hasWithdrawal
 	}
@@ -142,6 +162,7 @@ func (w *world) checkJob(run *jobRun, job *hopcopyv1.Job, err error) {
 	run.hasFailedCleanup = hasFailedCleanup(job)
 	w.faults.removeJob(run)
 	run.commands.Wait()
+	run.checkCountries()
 	if err != nil {
 		w.addViolation("job error", "%v; the job is %s: %s", err, job.GetState().Name(), job.GetReason())
 		return

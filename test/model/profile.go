@@ -26,6 +26,11 @@ func assignRegions() map[string]string {
 	return regions
 }
 
+var countriesByRegion = map[string]string{
+	"aws:east": "US", "aws:west": "US", relayRegion: history.RelayCountry, "gcp:north": "FI",
+	"gcp:south": history.RelayedCountry,
+}
+
 // networkProfile reaches the region of H only through a relay.
 var networkProfile = buildProfile()
 
@@ -35,7 +40,13 @@ func buildProfile() *profile.Profile {
 	names := []string{"aws:east", "aws:west", relayRegion, "gcp:north", "gcp:south"}
 	for _, name := range names {
 		regions = append(regions, profile.Region{
-			Name: name, Provider: name[:3], MaxVMs: 2, VMEgress: 0.1, VMIngress: 0.1, VMPrice: 0.2,
+			Name:       name,
+			Provider:   name[:3],
+			Country:    countriesByRegion[name],
+			MaxVMs:     2,
+			VMEgress:   0.1,
+			VMIngress:  0.1,
+			VMPrice:    0.2,
 			VMBootTime: 200 * time.Millisecond,
 			StoreRead:  profile.StoreAccess{USDPerThousandRequests: 0.0004},
 			StoreWrite: profile.StoreAccess{USDPerThousandRequests: 0.005},

@@ -183,7 +183,7 @@ func (w *world) addViolation(rule, format string, arguments ...any) {
 func (w *world) runStep(step history.Step) {
 	switch step.Verb {
 	case history.VerbCopy:
-		w.runJob(step.Copy)
+		w.runCopy(step.Copy)
 	case history.VerbVerify:
 		w.checkVerification(step.Path)
 	case history.VerbVerifyJob:
@@ -289,13 +289,15 @@ func (w *world) convertObject(object *membucket.Object) *oracle.Object {
 }
 
 // observeRestore bills a retrieval, which only a job with --restore-archived may request, and only of its source.
-func (w *world) observeRestore(request *membucket.Request, feeUSD float64) {
+func (w *world) observeRestore(request *membucket.Request, isBulk bool, feeUSD float64) {
 	caller := request.Caller.(*cluster.Process)
 	w.cluster.BillFee(caller, feeUSD)
 	w.coverage.addCase("restore")
 	job, path := w.jobsByID[caller.Launch.GetJobId()], request.Bucket.Name+"/"+strings.TrimPrefix(request.Name, dataPrefix)
 	if job != nil && (!job.RestoresArchived || !strings.HasPrefix(path, string(job.Source))) {
 		w.model.AddViolation("unexpected restore", "of %s", path)
+	} else if job != nil && isBulk != (job.RestoreTier == "bulk") {
+		w.model.AddViolation("wrong restore tier", "of %s, expected %s", path, job.RestoreTier)
 	}
 }
 

@@ -186,3 +186,18 @@ func CallJobAPI[T any](ctx context.Context, c *Cluster, method JobMethod[T], req
 		}
 	}
 }
+
+// ReadWatchState retries while the coordinator is unavailable.
+func (c *Cluster) ReadWatchState(ctx context.Context, spec *hopcopyv1.JobSpec) (*hopcopyv1.WatchState, error) {
+	for {
+		c.mutex.Lock()
+		service := c.service
+		c.mutex.Unlock()
+		response, err := service.GetWatchState(ctx, connect.NewRequest(&hopcopyv1.GetWatchStateRequest{Spec: spec}))
+		if err == nil {
+			return response.Msg, nil
+		} else if connect.CodeOf(err) != connect.CodeUnavailable || concurrent.Sleep(ctx, retryInterval) != nil {
+			return nil, err
+		}
+	}
+}

@@ -167,3 +167,15 @@ func (p *provisioner) ComputeInvoiceUSD(jobID string) (total float64) {
 	}
 	return total
 }
+
+// HasGatewayIn reports whether a job has ever started a gateway in regionName.
+func (p *provisioner) HasGatewayIn(jobID, regionName string) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, started := range p.vmsByID {
+		if launch := started.process.Launch; launch.GetJobId() == jobID && launch.GetRegion() == regionName {
+			return true
+		}
+	}
+	return false
+}

@@ -48,6 +48,15 @@ type Copy struct {
 	Suppliers   []string
 	// ListedKeys holds the keys of --files-from.
 	ListedKeys []string
+	// PartnerPrefix, if set, makes the job take its destinations from a delivery file, which names each by that prefix
+	// and its bucket.
+	PartnerPrefix string
+	// RestoreTier is "bulk" or "standard".
+	RestoreTier string
+	// DeniedCountries and AllowedCountries hold ISO 3166 codes.
+	DeniedCountries, AllowedCountries []string
+	// IsWatch means that the step runs the jobs of one poll of a watch.
+	IsWatch bool
 	// IsBackground means that the next cp or sleep does not wait for the job's end.
 	IsBackground bool
 	// MaxCostUSD is the first cap. A job that pauses is resumed with the cap that it requires.
@@ -78,6 +87,11 @@ func parseCopy(arguments []string) (*Copy, error) {
 	flags.StringSliceVar(&c.ListedKeys, "files-from", nil, "")
 	flags.StringArrayVar(&c.Suppliers, "supplier", nil, "")
 	flags.BoolVar(&c.IsBackground, "background", false, "")
+	flags.StringVar(&c.PartnerPrefix, "delivery", "", "")
+	flags.StringVar(&c.RestoreTier, "restore-tier", "bulk", "")
+	flags.StringSliceVar(&c.DeniedCountries, "deny-countries", nil, "")
+	flags.StringSliceVar(&c.AllowedCountries, "allow-countries", nil, "")
+	flags.BoolVar(&c.IsWatch, "watch", false, "")
 	flags.Func("rule", "", c.addRule)
 	if err := flags.Parse(arguments); err != nil {
 		return nil, err
@@ -88,8 +102,11 @@ func parseCopy(arguments []string) (*Copy, error) {
 	if c.DeletesExcluded && !c.Deletes {
 		return nil, errors.New("--delete-excluded needs --delete")
 	}
-	if c.IsCompleteOnly && !c.PublishesLast {
-		return nil, errors.New("--complete-only needs --publish-last")
+	if c.RestoreTier != "bulk" && c.RestoreTier != "standard" {
+		return nil, fmt.Errorf("--restore-tier is %q, expected bulk or standard", c.RestoreTier)
+	}
+	if (c.IsCompleteOnly || c.IsWatch) && !c.PublishesLast {
+		return nil, errors.New("--complete-only and --watch need --publish-last")
 	}
 	var roots []Path
 	for _, argument := range flags.Args() {
@@ -103,6 +120,11 @@ func parseCopy(arguments []string) (*Copy, error) {
 		return nil, errors.New("expected a source and at least one destination")
 	}
 	c.Source, c.Destinations = roots[0], roots[1:]
+	for _, root := range c.Destinations {
+		if c.PartnerPrefix != "" && len(c.Filters[root]) == 0 { // A delivery file requires a filter.
+			c.Filters[root] = []Rule{{Glob: "**"}}
+		}
+	}
 	return c, nil
 }
 

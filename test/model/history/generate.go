@@ -123,9 +123,13 @@ type generator struct {
 	// completeOnlyRand is separate, so that the option changes no other draw of a seed.
 	completeOnlyRand *rand.Rand
 	// restoreRand is separate too. It is nil for concurrent jobs, which would read each other's restored copies.
-	restoreRand  *rand.Rand
-	lines        []string
-	hasSuppliers bool
+	restoreRand *rand.Rand
+	// optionRand is separate too, and serves drawLaterOptions. It is nil unless Generate has set it.
+	optionRand *rand.Rand
+	// hasDeliveryFile means that most jobs name their partners.
+	hasDeliveryFile bool
+	lines           []string
+	hasSuppliers    bool
 	// buckets starts with the usual source, which its destinations follow.
 	buckets          []string
 	destinationCount int
@@ -149,6 +153,8 @@ func Generate(seed uint64) string {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0)), contentsByPath: map[string]string{}}
 	g.completeOnlyRand = rand.New(rand.NewPCG(seed, 600))
 	g.restoreRand = rand.New(rand.NewPCG(seed, 700))
+	g.optionRand = rand.New(rand.NewPCG(seed, 800))
+	g.hasDeliveryFile = g.optionRand.Float64() < deliveryFileProbability
 	g.buckets = drawSubset(g, Buckets, len(Buckets))
 	g.destinationCount = drawElement(g, 1, 1, 2, 2, 3)
 	g.keys = drawSubset(g, keys, drawElement(g, 2, 2, 3, 3, 4, 6, 8))
@@ -386,7 +392,7 @@ func (g *generator) addCopy() {
 			}
 		}
 	}
-	g.addLine(words...)
+	g.addLine(append(words, g.drawLaterOptions(words)...)...)
 	if g.hasLine(" hold") && g.drawBool(0.3) {
 		g.addLine(g.drawMoment(TriggerList, TriggerWrite, TriggerWritten, TriggerDeleted, TriggerRecorded), "release")
 	}

@@ -48,7 +48,7 @@ type Service struct {
 	// Observe is called for each change, while the service is locked.
 	Observe func(Change)
 	// ObserveRestore is called for each billed retrieval, while the service is locked.
-	ObserveRestore func(request *Request, feeUSD float64)
+	ObserveRestore func(request *Request, isBulk bool, feeUSD float64)
 
 	mutex          sync.Mutex
 	bucketsByName  map[string]*Bucket

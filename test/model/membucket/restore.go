@@ -8,13 +8,19 @@ import (
 	"github.com/hopcopy/hopcopy/internal/store/bucket"
 )
 
-// A restore takes up to maxRestoreSteps times restoreStep, and has the bulk price of S3 Glacier Deep Archive.
+// A restore takes up to maxRestoreSteps times restoreStep, and has the price of S3 Glacier Deep Archive.
 const (
-	restoreStep        = 3 * time.Second
-	maxRestoreSteps    = 7
-	usdPerRestore      = 0.025 / 1000
-	usdPerRestoredByte = 0.0025 / (1 << 30)
+	restoreStep     = 3 * time.Second
+	maxRestoreSteps = 7
 )
+
+func computeRestoreFeeUSD(size int, isBulk bool) float64 {
+	usdPerThousand, usdPerGiB := 0.10, 0.02
+	if isBulk {
+		usdPerThousand, usdPerGiB = 0.025, 0.0025
+	}
+	return usdPerThousand/1000 + usdPerGiB*float64(size)/(1<<30)
+}
 
 // ExpireRestoredCopies also forgets the restores in progress. It requires RunLocked.
 func (s *Service) ExpireRestoredCopies() { clear(s.readyTimesByGeneration) }
@@ -35,7 +41,7 @@ func (s *Service) describeArchive(described *bucket.Description, object *Object)
 }
 
 // RestoreInPlace implements bucket.InPlaceRestorer.
-func (c *client) RestoreInPlace(ctx context.Context, named store.Object, _ store.RestoreTerms) error {
+func (c *client) RestoreInPlace(ctx context.Context, named store.Object, terms store.RestoreTerms) error {
 	s := c.bucket.service
 	_, err := sendRequest(
 		ctx,
@@ -52,7 +58,7 @@ func (c *client) RestoreInPlace(ctx context.Context, named store.Object, _ store
 			if _, isRequested := s.readyTimesByGeneration[object.Generation]; !isRequested {
 				delay := time.Duration(object.Generation%maxRestoreSteps) * restoreStep
 				s.readyTimesByGeneration[object.Generation] = time.Now().Add(delay)
-				s.ObserveRestore(request, usdPerRestore+usdPerRestoredByte*float64(len(object.Content)))
+				s.ObserveRestore(request, terms.IsBulk, computeRestoreFeeUSD(len(object.Content), terms.IsBulk))
 			}
 			return object, nil
 		},

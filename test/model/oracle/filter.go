@@ -87,6 +87,9 @@ func (j *Job) compareFilters(earlier *Job, root history.Path, filter []history.R
 		return no
 	case len(filter) == 0:
 		return yes
+	case j.PartnerPrefix != "" && earlier.PartnerPrefix != "" && j.PartnerPrefix != earlier.PartnerPrefix:
+		// Another filter, and another partner's name. A copy between the same two trees may count too.
+		return max(maybe, convertToCertainty(slices.Contains(j.Destinations, root)))
 	}
 	for _, other := range earlier.Destinations {
 		if slices.Equal(filter, earlier.Filters[other]) {

@@ -19,7 +19,8 @@ type Job struct {
 	// isFromCopy means that the source has a .hopcopy directory in or above its root.
 	isFromCopy bool
 	// isRefused means that the job fails before any change, for its options.
-	isRefused certainty
+	isRefused  certainty
+	lacksRoute bool
 	// hasFailedCleanup means that the job has ended, and has said that it could not fence its writers.
 	hasFailedCleanup bool
 	hasEnded, isDone bool
@@ -75,6 +76,9 @@ func (m *Model) StartJob(spec *history.Copy, isFromCopy bool, now time.Time) *Jo
 	}
 	return job
 }
+
+// RecordMissingRoute records that the job's country lists leave no route to a destination, so it must change nothing.
+func (j *Job) RecordMissingRoute() { j.isRefused, j.lacksRoute = yes, true }
 
 func (j *Job) getTarget(root history.Path, key string) *target {
 	copyPath, sourcePath := root+history.Path(key), j.Source+history.Path(key)

@@ -56,7 +56,7 @@ func (j *Job) CheckResult(result Result) {
 	case isComplete && j.isRefused != yes, result.State == StateCanceled && result.IsCancelRequested:
 	case result.State == StateFailed && !isComplete && j.mayBeEmpty(), j.isStoppedBySentinel(result):
 	case result.State == StateFailed && !isComplete && j.isRefused != no,
-		result.State == StateRefused && j.MaxCostUSD < history.GenerousCostUSD:
+		result.State == StateRefused && (j.MaxCostUSD < history.GenerousCostUSD || j.lacksRoute):
 		j.checkNoChange()
 	default:
 		m.AddViolation("unexpected final state", "%s: %s", result.State, result.Reason)
