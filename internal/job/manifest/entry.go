@@ -88,8 +88,13 @@ func BuildKeyEntry(key string, role Role, decisions ...decision.Decision) Entry 
 }
 
 // SelectMask returns the destinations whose action is one of actions.
-func (e *Entry) SelectMask(actions decision.Actions) uint32 {
-	return e.FindMask(func(d *decision.Decision) bool { return actions.Contains(d.Action) })
+func (e *Entry) SelectMask(actions decision.Actions) (mask uint32) {
+	for index := range e.Decisions { // FindMask cost a listing about 8% more CPU time.
+		if actions.Contains(e.Decisions[index].Action) {
+			mask |= 1 << index
+		}
+	}
+	return mask
 }
 
 // FindMask returns the destinations whose decision satisfies isMatch.
