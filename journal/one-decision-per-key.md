@@ -148,11 +148,48 @@ The measure is the lines of the Go files, without tests, of `gateway/compare`, `
 | b480bf6a | 8,640 |
 | "docs: give the figures of 252 gateways with the present pacer" | 8,639 |
 | With `--complete-only`, `--delete-excluded`, directories, restores, suppliers, the sender's record and copies without receipts | 9,908 |
+| After the simplifications below | 9,779 |
+| The same, with the other code that has moved out | About 10,400 |
 
-The goal is missed. A reading of the four packages found no exported function without a caller, and no duplicate above about ten lines. These would save more, and each costs something:
+The goal is missed by 1,139 lines, and the measure flatters. The readers of a pass and of the previous passes, 427 lines of b480bf6a, are now 607 in `job/shard`,
+which also hold their support for shards. The buffer pool has 25 in `base/pipeline`. Neither was counted above.
+
+A second reading, by a model that had written none of the code, found only this to remove without a change of behaviour:
+
+| Simplification | Lines |
+|---|---|
+| Each open directory holds its own sentinels, in place of a tracker with four callbacks and a list that was searched by depth. One function each for a demand's source reads and uploads | 73 |
+| The page fetcher is part of the inventory reader. No type for a dry run's space, no conversion of failed prefixes, and one function each for searches, masks and a key's directories | 56 |
+
+The old and the new segmenter gave equal segments, summaries and checkpoints for 1,500 random listings, with resumptions, overflows and two shards. Only the order of a checkpoint's open sentinels
+differs: it is now by depth. `BenchmarkRun` (`empty`, `unchanged` and `edited`, 1,000,000 keys, no delay) ran alternately on a loaded machine, so only its CPU time can be compared:
+
+| | Old, CPU seconds | New |
+|---|---|---|
+| `SelectMask` calls `FindMask` with a closure | 32.0, 31.9, 30.7 | 34.5, 32.4, 34.6 |
+| It keeps its own loop | 32.1, 33.1, 32.6 | 32.0, 32.7, 30.5 |
+
+These whole files serve what b480bf6a did not have. Without them the four packages have 8,568 lines. That is no way to meet the goal, and it omits those features' lines in shared files.
+
+| Feature | Files | Lines |
+|---|---|---|
+| Reading the segments of released builds, which was part of the codec | `migration` | 193 |
+| `--complete-only` | `complete_only.go` | 189 |
+| Restores, access tiers and the checksums of archived copies | `restores.go`, `archived.go` | 186 |
+| Copies without receipts | `unrecorded.go` | 179 |
+| `--delete-excluded` | `excluded.go` | 112 |
+| The sender's record as evidence | `senders_record.go` | 85 |
+| Mount records at the destinations, and `--confirm-mounts` | `mount_records.go` | 76 |
+| Sentinels of directories that span shards | `spanning.go` | 68 |
+| Other tools' directory markers | `directory_markers.go` | 47 |
+| Size limits in the listing | `size_limit.go` | 42 |
+| `--directory` | `directories.go` | 34 |
+
+These would save more, and each costs something:
 
 | Candidate | Estimate | Cost |
 |---|---|---|
 | `store.Hasher` for the package's own | 130 | Its memory bound, and the share of a large object that the fleet's hashing needs |
 | One list per `ListRemoved` reply | 25 | A round trip for every 4,000 removed keys |
 | No evidence by time (`WriteRecognizer`) | 25 | The unreceipted writes of a job that an earlier release paused would never be deleted |
+| One function that both reads and writes an entry | 30 | Indirect access to each field, on the path of every listed key. Not built |
