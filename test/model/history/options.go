@@ -10,7 +10,10 @@ import (
 const deliveryFileProbability, countryListProbability = 0.2, 0.08
 
 // RelayCountry has only the relay, which is the only way to the buckets of RelayedCountry.
-const RelayCountry, RelayedCountry = "IE", "AU"
+const (
+	RelayCountry   = "IE"
+	RelayedCountry = "AU"
+)
 
 // drawLaterOptions returns the partner names, the restore tier and the country list of the command of words.
 func (g *generator) drawLaterOptions(words []string) (options []string) {
