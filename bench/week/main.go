@@ -1,4 +1,4 @@
-// Command week measures "cp --watch" on the local cloud, in which time passes about 20 times faster than in a real one.
+// Command week measures "cp --watch" on the local or the fake cloud, about 20 times faster than a real week passes.
 package main
 
 import (
@@ -12,6 +12,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/bench/testbed"
 	"github.com/hopcopy/hopcopy/internal/base/units"
+	"github.com/hopcopy/hopcopy/test/fakecloud"
 	"github.com/hopcopy/hopcopy/test/week"
 )
 
@@ -31,6 +32,15 @@ var (
 func main() {
 	flag.IntVar(&config.PartnerCount, "partners", 12, "number of partners, each in its own region")
 	flag.BoolVar(&config.UsesBuckets, "buckets", false, "use an S3 server instead of directories")
+	flag.BoolFunc(
+		"fake-cloud",
+		"rent the cluster from the fake cloud, which needs root; implies -buckets",
+		func(string) error {
+			fakecloud.Isolate()
+			config.UsesFakeCloud, config.UsesBuckets = true, true
+			return nil
+		},
+	)
 	flag.DurationVar(&config.StoreLatency, "latency", 10*time.Millisecond, "delay of each request to a bucket")
 	flag.IntVar(&config.MaxVMs, "max-vms", 8, "VM quota of each region")
 	flag.DurationVar(&config.BootTime, "boot", 2*time.Second, "boot time of a VM")
@@ -107,6 +117,9 @@ func runWeek(ctx context.Context, site *week.Site) error {
 	invoice := report.Invoice
 	fmt.Printf("watch: invoice $%.5f, of which egress $%.5f and %d VMs $%.5f; their minimum billing $%.5f; ledger $%.5f\n",
 		invoice.TotalUSD, invoice.EgressUSD, invoice.VMCount, invoice.VMUSD, report.MinBillingUSD, spentUSD)
+	if config.UsesFakeCloud {
+		fmt.Printf("rented coordinators, at their unscaled price: $%.5f\n", report.CoordinatorUSD)
+	}
 	if *skipsBatch {
 		return nil
 	}

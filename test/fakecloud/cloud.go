@@ -67,13 +67,21 @@ type Config struct {
 	ObserveStoreRequest func(*http.Request)
 }
 
+// An Owner is the test or the benchmark in which a cloud runs. StartStore requires a *testing.T.
+type Owner interface {
+	require.TestingT
+	Skip(arguments ...any)
+	Cleanup(func())
+	TempDir() string
+}
+
 // Cloud is a running fake cloud.
 type Cloud struct {
 	// Address is this process's IP address on the network of the VMs.
 	Address string
 
 	config            Config
-	t                 *testing.T
+	t                 Owner
 	index             int32
 	directory, origin string
 	certificatePEM    []byte
@@ -100,7 +108,7 @@ var (
 )
 
 // Start runs a cloud until the test ends.
-func Start(t *testing.T, config Config) *Cloud {
+func Start(t Owner, config Config) *Cloud {
 	if os.Getenv(isolationVariable) == "" {
 		t.Skip("the fake cloud needs namespaces, nftables and a call of Isolate")
 	}
@@ -131,7 +139,9 @@ func Start(t *testing.T, config Config) *Cloud {
 		defer c.mutex.Unlock()
 		for _, vm := range c.vms {
 			vm.deleteVM()
-			harness.PrintLogOnFailure(t, vm.Region+" "+vm.Name, vm.LogPath)
+			if test, isTest := t.(*testing.T); isTest {
+				harness.PrintLogOnFailure(test, vm.Region+" "+vm.Name, vm.LogPath)
+			}
 		}
 	})
 	return c
@@ -233,7 +243,7 @@ func (c *Cloud) createVM(vm *VM) error {
 	c.vms = append(c.vms, vm)
 	vm.cloud = c
 	vm.id = len(c.vms)
-	vm.Address = fmt.Sprintf("10.%d.1.%d", c.index, vm.id)
+	vm.Address = fmt.Sprintf("10.%d.%d.%d", c.index, 1+vm.id/256, vm.id%256)
 	vm.LogPath = filepath.Join(c.directory, vm.Name+".log")
 	vm.StartTime = time.Now()
 	if c.config.EditVM != nil {

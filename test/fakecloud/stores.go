@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"testing"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,7 +16,7 @@ import (
 
 // StartStore runs a bucket server that the VMs can reach.
 func (c *Cloud) StartStore(scheme, region string) *bucketserver.Server {
-	server := *bucketserver.StartForTest(c.t, scheme, region)
+	server := *bucketserver.StartForTest(c.t.(*testing.T), scheme, region)
 	target := &url.URL{Scheme: "http", Host: server.Address}
 	proxy := &httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
 		if c.config.ObserveStoreRequest != nil {

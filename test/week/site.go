@@ -1,14 +1,16 @@
-// Package week runs "cp --watch" on the local cloud while runs finish at random times, and checks what each partner gets.
+// Package week runs "cp --watch" on the local or the fake cloud while runs finish at random times, and checks what each partner gets.
 package week
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"log"
 	"net"
 	"net/http"
 	"net/http/httputil"
-	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -18,6 +20,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
 	"github.com/hopcopy/hopcopy/internal/plan/profile/profiletest"
 	"github.com/hopcopy/hopcopy/test/bucketserver"
+	"github.com/hopcopy/hopcopy/test/fakecloud"
 	"github.com/hopcopy/hopcopy/test/harness"
 )
 
@@ -30,6 +33,8 @@ const (
 	vmUSDPerGbpsHour  = 0.15
 	minBillingPerBoot = 1.5
 	maxJobCostUSD     = 300
+	// monthlyBudgetUSD is below the cap of one job.
+	monthlyBudgetUSD = "100"
 )
 
 // Config describes the cloud and the partners.
@@ -42,26 +47,37 @@ type Config struct {
 	// UsesBuckets puts the source and the partners on an S3 server, whose requests take StoreLatency.
 	UsesBuckets  bool
 	StoreLatency time.Duration
+	// UsesFakeCloud rents the coordinators and the gateways from the fake cloud. It requires UsesBuckets.
+	UsesFakeCloud bool
 
 	VMRate                 units.Gbps
 	MaxVMs                 int
 	BootTime, PollInterval time.Duration
 }
 
-// A Site is a source, its partners and a local cluster.
+// A Site is a source, its partners and a cluster.
 type Site struct {
 	Config
 	cli harness.CLI
-	// stopStores ends the bucket server.
-	stopStores func()
-	watch      *harness.Process
+	// cloud is nil for a local cluster.
+	cloud *fakecloud.Cloud
+	// cleanups end the bucket servers and the fake cloud.
+	cleanups []func()
+	watch    *harness.Process
 	// watchLog holds the output of the watches that have ended.
 	watchLog strings.Builder
 }
 
 // StartSite returns a site without runs, whose cluster is running.
 func StartSite(ctx context.Context, config Config) (*Site, error) {
-	s := &Site{Config: config, stopStores: func() {}}
+	s := &Site{Config: config}
+	if config.UsesFakeCloud && config.PartnerCount >= len(awsRegions) {
+		return nil, fmt.Errorf(
+			"PartnerCount is %d, expected less than %d on the fake cloud",
+			config.PartnerCount,
+			len(awsRegions),
+		)
+	}
 	s.cli = harness.CLI{Binary: config.Binary, StateDirectory: filepath.Join(config.Directory, "state")}
 	mesh := profiletest.Mesh{
 		Region: profile.Region{
@@ -71,12 +87,18 @@ func StartSite(ctx context.Context, config Config) (*Site, error) {
 		Link: profile.Link{RatePerVM: config.VMRate, Price: usdPerGB, RTT: 5 * time.Millisecond},
 	}
 	for index := sourceIndex; index < config.PartnerCount; index++ {
-		mesh.Names = append(mesh.Names, formatName(index)+":"+siteName)
+		mesh.Names = append(mesh.Names, s.formatRegion(index))
+	}
+	if config.UsesFakeCloud {
+		mesh.Region.InstanceType, mesh.Region.VMCores = "c6in.8xlarge", 32
 	}
 	err := errors.Join(mesh.BuildProfile().Save(filepath.Join(config.Directory, "profile")),
 		os.MkdirAll(s.joinPath(sourceIndex, ""), 0o755))
+	if err == nil && config.UsesFakeCloud {
+		err = s.startFakeCloud(mesh.Names)
+	}
 	if err == nil && config.UsesBuckets {
-		err = s.startBucketServer(ctx)
+		err = s.startBucketServers(ctx)
 	}
 	if err == nil {
 		err = errors.Join(s.writeDeliveryFile(), s.startCluster(ctx))
@@ -108,42 +130,69 @@ func (s *Site) joinPath(index int, key string) string {
 	return filepath.Join(s.Directory, "stores", formatName(index), "runs", key)
 }
 
-func (s *Site) formatLocation(index int) string {
-	if s.UsesBuckets {
-		return fmt.Sprintf("%s:%s=s3://%[1]s/runs", formatName(index), siteName)
+func (s *Site) formatRegion(index int) string {
+	if s.UsesFakeCloud {
+		return "aws:" + awsRegions[index-sourceIndex]
 	}
-	return formatName(index) + ":" + siteName + "=" + s.joinPath(index, "")
+	return formatName(index) + ":" + siteName
 }
 
-func (s *Site) startBucketServer(ctx context.Context) error {
-	server, err := bucketserver.Start(ctx, "s3", siteName, filepath.Join(s.Directory, "stores"))
+func (s *Site) formatLocation(index int) string {
+	if s.UsesBuckets {
+		return fmt.Sprintf("%s=s3://%s/runs", s.formatRegion(index), formatName(index))
+	}
+	return s.formatRegion(index) + "=" + s.joinPath(index, "")
+}
+
+// startBucketServers starts a server for each region name, behind one proxy. Other buckets are in the source's region.
+func (s *Site) startBucketServers(ctx context.Context) error {
+	serversByRegion, serversByBucket := map[string]*bucketserver.Server{}, map[string]*bucketserver.Server{}
+	for index := sourceIndex; index < s.PartnerCount; index++ {
+		_, region, _ := strings.Cut(s.formatRegion(index), ":")
+		if serversByRegion[region] == nil {
+			server, err := bucketserver.Start(ctx, "s3", region, filepath.Join(s.Directory, "stores"))
+			if err != nil {
+				return err
+			}
+			serversByRegion[region], s.cleanups = server, append(s.cleanups, server.Stop)
+		}
+		serversByBucket[formatName(index)] = serversByRegion[region]
+		if index != sourceIndex {
+			if err := serversByRegion[region].CreateBucket(ctx, formatName(index)); err != nil {
+				return err
+			}
+		}
+	}
+	host := "127.0.0.1"
+	if s.cloud != nil {
+		host = s.cloud.Address
+	}
+	listener, err := net.Listen("tcp", net.JoinHostPort(host, "0"))
 	if err != nil {
 		return err
 	}
-	s.stopStores = server.Stop
-	for index := range s.PartnerCount {
-		err = errors.Join(err, server.CreateBucket(ctx, formatName(index)))
-	}
-	listener, listenErr := net.Listen("tcp", "127.0.0.1:0")
-	if err := errors.Join(err, listenErr); err != nil {
-		return err
-	}
-	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: server.Address})
+	sourceServer := serversByBucket[formatName(sourceIndex)]
+	proxy := &httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
+		bucket, _, _ := strings.Cut(strings.TrimPrefix(request.In.URL.Path, "/"), "/")
+		request.Out.URL.Scheme, request.Out.URL.Host = "http", cmp.Or(serversByBucket[bucket], sourceServer).Address
+	}}
 	// Without MaxConnsPerHost, the 100 gateways of a backlog exhaust the file descriptors of this process.
 	proxy.Transport = &http.Transport{MaxConnsPerHost: 256, MaxIdleConnsPerHost: 256, DisableCompression: true}
 	proxy.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
+	proxy.ErrorLog = log.New(io.Discard, "", 0) // Gateways are killed during their requests.
 	delayed := &http.Server{Handler: http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		time.Sleep(s.StoreLatency)
 		proxy.ServeHTTP(response, request)
 	})}
 	go func() { _ = delayed.Serve(listener) }() // It returns at Close.
-	s.stopStores = func() {
-		delayed.Close()
-		server.Stop()
-	}
-	proxied := *server
+	s.cleanups = append(s.cleanups, func() { delayed.Close() })
+	proxied := *sourceServer
 	proxied.Address = listener.Addr().String()
-	s.cli.Environment = proxied.ListEnvironment()
+	if s.cloud != nil {
+		s.cli.Environment = append(s.cli.Environment, "AWS_ENDPOINT_URL=http://"+proxied.Address)
+	} else {
+		s.cli.Environment = proxied.ListEnvironment()
+	}
 	return nil
 }
 
@@ -167,13 +216,22 @@ func (s *Site) writeDeliveryFile() error {
 	return os.WriteFile(s.getDeliveryPath(), []byte(text), 0o644)
 }
 
-// startCluster also restarts a coordinator that was killed. The budget is below the cap of one job.
+// startCluster also restarts a coordinator that was killed.
 func (s *Site) startCluster(ctx context.Context) error {
-	return s.cli.StartCluster(ctx, "--profile", filepath.Join(s.Directory, "profile"), "--monthly-budget", "100")
+	if s.cloud != nil {
+		return s.configureRentedCluster(ctx)
+	}
+	return s.cli.StartCluster(
+		ctx,
+		"--profile",
+		filepath.Join(s.Directory, "profile"),
+		"--monthly-budget",
+		monthlyBudgetUSD,
+	)
 }
 
 func (s *Site) startWatch(ctx context.Context) {
-	s.watch = s.cli.StartCommand(ctx, "cp", "--delivery", s.getDeliveryPath(), "--watch", s.PollInterval.String())
+	s.watch = s.cli.StartCommand(ctx, "cp", "--delivery", s.getDeliveryPath(), "--watch", s.PollInterval.String(), "--yes")
 }
 
 // killWatch fails if the watch has ended by itself.
@@ -196,6 +254,11 @@ func (s *Site) GetWatchLog() string { return s.watchLog.String() }
 
 // Close ends all processes of the site.
 func (s *Site) Close() error {
-	defer s.stopStores()
+	for _, cleanup := range s.cleanups {
+		defer cleanup()
+	}
+	if s.UsesFakeCloud {
+		return s.killWatch()
+	}
 	return errors.Join(s.killWatch(), s.cli.StopCluster())
 }

@@ -53,6 +53,8 @@ type Report struct {
 	Invoice  harness.Invoice
 	// MinBillingUSD is the minimum billing of the invoice's VMs.
 	MinBillingUSD float64
+	// CoordinatorUSD is what the fake cloud has billed for rented coordinators, besides Invoice.
+	CoordinatorUSD float64
 	// KillCounts is by role.
 	KillCounts map[string]int
 }
@@ -149,6 +151,12 @@ func (s *Site) killProcesses(ctx context.Context, workload Workload, counts map[
 			counts[role]++
 			continue
 		}
+		if s.cloud != nil {
+			if s.destroyVM(role, random) {
+				counts[role]++
+			}
+			continue
+		}
 		nodes, _ := s.cli.FindNodes(ctx, func(node harness.Node) bool { return node.Role == role })
 		if len(nodes) > 0 && syscall.Kill(nodes[random.IntN(len(nodes))].PID, syscall.SIGKILL) == nil {
 			counts[role]++
@@ -181,7 +189,11 @@ func (s *Site) collectJobs(ctx context.Context, report *Report) (err error) {
 	if err := s.killWatch(); err != nil {
 		return err
 	}
-	report.Invoice, err = harness.FetchDocument[harness.Invoice](ctx, s.cli, "cluster", "invoice")
+	if s.cloud != nil {
+		report.Invoice, report.CoordinatorUSD, err = s.computeCloudInvoice(ctx, report.Jobs, 0)
+	} else {
+		report.Invoice, err = harness.FetchDocument[harness.Invoice](ctx, s.cli, "cluster", "invoice")
+	}
 	report.MinBillingUSD = float64(report.Invoice.VMCount) * s.getVMPrice().ComputeCost(s.getMinBilling()).USD()
 	return err
 }
@@ -201,6 +213,16 @@ func (s *Site) describeArrival(r *run, jobs []harness.Job) Arrival {
 func (s *Site) RunBatch(ctx context.Context) (invoice harness.Invoice, err error) {
 	for index := range s.PartnerCount {
 		err = errors.Join(err, os.RemoveAll(s.joinPath(index, "")))
+	}
+	if s.cloud != nil {
+		firstVMIndex := len(s.cloud.ListVMs())
+		job, copyErr := harness.FetchDocument[harness.Job](ctx, s.cli,
+			"cp", "--delivery", s.getDeliveryPath(), "--complete-only", "--yes")
+		if err := errors.Join(err, copyErr); err != nil {
+			return invoice, err
+		}
+		invoice, _, err = s.computeCloudInvoice(ctx, []harness.Job{job}, firstVMIndex)
+		return invoice, err
 	}
 	err = errors.Join(err, s.cli.StopCluster())
 	s.cli.StateDirectory = filepath.Join(s.Directory, "batch-state")
