@@ -71,8 +71,24 @@ The fix costs one report per endpoint gateway, in clusters of more than about 40
 | Both, on a disk shared with test suites; stopped after 150 s, at 778 jobs | | 18,500 | | 0.51 | 0 |
 
 That is fewer than three alternating runs each, and the rate of 200 jobs varied by 18% with the host's load. The ratio exceeds 100% because the start, the submits and the
-polling interval weigh more in a run of 27 s. The seven lost gateways were not reproduced, so their cause is still unknown.
+polling interval weigh more in a run of 27 s. The seven lost gateways were not reproduced there; see the next section.
 A submit, an assignment and `AllocateVMs` remain linear in the number of jobs. With 700 queued, the event loop is busy for 30% of the time.
+
+## Slow commits lost gateways
+
+A stream's reader waited until the event loop had applied each report, so one commit took one report of each gateway. Gateways report every 450 ms.
+With slower commits, their reports fell ever further behind, until leases ended or final reports counted as missing. The clock's guard against
+a frozen coordinator begins only at a gap of 2 s. A stream may now have 16 reports in the queue, which still bounds a relay that floods it.
+
+`job_queue.py` with 4 jobs and the small profile, on a build that sleeps in each commit. One run each, on an overloaded machine:
+
+| Commit | One report per commit | Up to 16 |
+|---|---|---|
+| 0.9 s | 11 gateways lost; 3 jobs done after 102 s | None lost; 4 done after 26 s |
+| 1.6 s | 69 lost; none done after 103 s | 61 lost; none done after 84 s |
+
+At 1.6 s the gateways exit by themselves, probably because their first lease ends before a renewal has passed its commits. That was not traced or fixed.
+This fits the run that lost seven gateways, but its disk's latency was not recorded, so it is no proof.
 
 ## Limits
 

@@ -75,7 +75,7 @@ func (c *Coordinator) Attach(ctx context.Context, connection *connect.BidiStream
 			c.endpoints.recordReport(identity.Name)
 		}
 	}
-	go l.receiveReports(stream, connection, recordReport) // Receive fails once this handler returns.
+	go l.receiveReports(stream, connection.Receive, recordReport) // Receive fails once this handler returns.
 	lastProbeTime := c.endpoints.getProbeTime()
 	var announcedStandby *wire.Peer
 	for {
@@ -103,17 +103,26 @@ func (c *Coordinator) Attach(ctx context.Context, connection *connect.BidiStream
 	}
 }
 
-func (l *leader) receiveReports(
-	stream *controlStream, connection *connect.BidiStream[wire.Report, wire.Directive], recordReport func(),
-) {
+// maxQueuedReportCount bounds one stream's share of the event queue. One commit must take all reports that arrived
+// during the previous one, or they would fall ever further behind. See journal/one-allocator.md.
+const maxQueuedReportCount = 16
+
+func (l *leader) receiveReports(stream *controlStream, receive func() (*wire.Report, error), recordReport func()) {
 	defer l.postEvent(func() { l.closeStream(stream) })
+	slots := make(chan struct{}, maxQueuedReportCount)
 	for {
-		report, err := connection.Receive()
+		report, err := receive()
 		if err != nil {
 			return
 		}
 		recordReport()
-		l.applyEvent(func() {
+		select {
+		case slots <- struct{}{}:
+		case <-l.ctx.Done():
+			return
+		}
+		l.postEvent(func() {
+			<-slots
 			if !l.machine.HandleReport(stream.gatewayID, stream.id, report) {
 				l.commitCallbacks = append(l.commitCallbacks, func() { l.closeStream(stream) })
 			}
