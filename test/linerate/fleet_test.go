@@ -32,11 +32,12 @@ var (
 		"",
 		"VMs in the source, relay and two destination regions of TestChosenFleet: 24,24,24",
 	)
-	spreadFlag   = flag.Float64("spread", 1, "ratio of the highest to the lowest VM rate of a region in TestChosenFleet")
-	lossFlag     = flag.Float64("lost", 0, "share of the gateways that fall silent in TestChosenFleet")
-	secondsFlag  = flag.Float64("seconds", 30, "duration of the copy of TestChosenFleet at its planned rate")
-	seedFlag     = flag.Uint64("fleet-seed", 1, "seed of the object sizes, VM rates and losses in TestChosenFleet")
-	fleetRegions = []string{"aws:source", "aws:relay", "aws:west", "aws:east"}
+	spreadFlag       = flag.Float64("spread", 1, "ratio of the highest to the lowest VM rate of a region in TestChosenFleet")
+	lossFlag         = flag.Float64("lost", 0, "share of the gateways that fall silent in TestChosenFleet")
+	secondsFlag      = flag.Float64("seconds", 30, "duration of the copy of TestChosenFleet at its planned rate")
+	seedFlag         = flag.Uint64("fleet-seed", 1, "seed of the object sizes, VM rates and losses in TestChosenFleet")
+	fleetLatencyFlag = flag.Duration("fleet-latency", 20*time.Millisecond, "delay of each store request of a fleet")
+	fleetRegions     = []string{"aws:source", "aws:relay", "aws:west", "aws:east"}
 )
 
 const recoveryTime = 12 * time.Second
@@ -93,6 +94,7 @@ type fleetRun struct {
 	t          *testing.T
 	buckets    *membucket.Service
 	totalBytes units.Bytes
+	startTime  time.Time
 
 	mutex  sync.Mutex
 	random *rand.Rand
@@ -141,7 +143,7 @@ func (r *fleetRun) createBuckets() {
 		r.buckets.AddBucket(name, "aws:"+name, true)
 	}
 	r.buckets.AddBucket("work", "", true)
-	pool := make([]byte, 2*r.objectBytes)
+	pool := make([]byte, 2*r.objectBytes+2*r.totalRate.BytesIn(r.duration)/r.objectBytes)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(pool) // It never fails.
 	for index := 0; r.totalBytes < r.totalRate.BytesIn(r.duration); index++ {
 		size := int(r.objectBytes/2) + r.random.IntN(int(r.objectBytes))
@@ -151,14 +153,17 @@ func (r *fleetRun) createBuckets() {
 }
 
 func (r *fleetRun) delayRequest(ctx context.Context, request *membucket.Request, apply func() error) error {
-	delay := units.ConvertSeconds(0.02 + float64(request.Usage.BytesRead+request.Usage.BytesWritten)/requestBytesPerSecond)
+	delay := computeDelay(request, *fleetLatencyFlag)
 	if process, isProcess := request.Caller.(*cluster.Process); isProcess {
 		delay += max(process.Host.GetRemainingIsolation(), 0)
 	}
-	if err := concurrent.Sleep(ctx, delay); err != nil {
-		return err
+	startTime := time.Now()
+	err := concurrent.Sleep(ctx, delay)
+	if err == nil {
+		err = apply()
 	}
-	return apply()
+	traceRequest(request, r.startTime, startTime, err)
+	return err
 }
 
 // sampleRates runs until ctx ends. It also causes the loss.
@@ -208,7 +213,7 @@ func runFleet(t *testing.T, s fleetScenario) {
 	synctest.Test(t, func(t *testing.T) {
 		r := &fleetRun{
 			fleetScenario: s, t: t, random: rand.New(rand.NewPCG(s.seed, 0)), rateFactors: map[string][]float64{},
-			gateways: map[string][]*cluster.Process{},
+			gateways: map[string][]*cluster.Process{}, startTime: time.Now().Add(time.Minute),
 		}
 		r.createBuckets()
 		r.generateRateFactors()
@@ -222,7 +227,6 @@ func runFleet(t *testing.T, s fleetScenario) {
 		})
 		require.NoError(t, err)
 		time.Sleep(time.Minute) // The coordinator opens its work store.
-		startTime := time.Now()
 		go r.sampleRates(ctx)
 		job := r.runJob(ctx, started)
 		r.mutex.Lock()
@@ -233,10 +237,10 @@ func runFleet(t *testing.T, s fleetScenario) {
 		}
 		t.Logf("planned %.1f%%, %v, steady %.1f%%, resent %.1f%%, loss after %d s; percent by second: %s",
 			100*job.GetAdmittedPlan().GetThroughputGbps()/float64(r.totalRate),
-			time.Since(startTime).Round(time.Second/10), 100*r.computeSteadyShare(),
+			time.Since(r.startTime).Round(time.Second/10), 100*r.computeSteadyShare(),
 			100*float64(job.GetBytesResent())/float64(r.totalBytes), r.lossIndex, strings.Join(timeline, " "))
 		for _, event := range job.GetEvents() {
-			t.Logf("%.0f s: %s", event.GetTime().AsTime().Sub(startTime).Seconds(), event.GetMessage())
+			t.Logf("%.0f s: %s", event.GetTime().AsTime().Sub(r.startTime).Seconds(), event.GetMessage())
 		}
 	})
 }

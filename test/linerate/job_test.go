@@ -127,15 +127,11 @@ func (r *jobRun) checkCopy(change membucket.Change) {
 
 func (r *jobRun) delayRequest(ctx context.Context, request *membucket.Request, apply func() error) error {
 	startTime := time.Now()
-	size := request.Usage.BytesRead + request.Usage.BytesWritten
 	var faultErr error
 	if r.injectFault != nil && !r.startTime.IsZero() {
 		faultErr = r.injectFault(ctx, request)
 	}
-	err := cmp.Or(
-		concurrent.Sleep(ctx, r.storeLatency+units.ConvertSeconds(float64(size)/requestBytesPerSecond)),
-		faultErr,
-	)
+	err := cmp.Or(concurrent.Sleep(ctx, computeDelay(request, r.storeLatency)), faultErr)
 	if err == nil {
 		err = apply()
 	}
@@ -145,12 +141,23 @@ func (r *jobRun) delayRequest(ctx context.Context, request *membucket.Request, a
 	if err == nil && request.Usage.BytesWritten > 0 && strings.HasPrefix(request.Name, keyPrefix) {
 		r.writes = append(r.writes, write{time.Now(), request.Usage.BytesWritten})
 	}
+	traceRequest(request, r.startTime, startTime, err)
+	return err
+}
+
+func computeDelay(request *membucket.Request, latency time.Duration) time.Duration {
+	if request.Operation == membucket.OperationList {
+		latency = cmp.Or(*listLatencyFlag, latency)
+	}
+	return latency + units.ConvertSeconds(float64(request.Usage.BytesRead+request.Usage.BytesWritten)/requestBytesPerSecond)
+}
+
+func traceRequest(request *membucket.Request, submitTime, startTime time.Time, err error) {
 	if *traceFlag {
-		fmt.Printf("%7.3f %7.3f %-11s %s %s/%s %v\n", startTime.Sub(r.startTime).Seconds(),
-			time.Since(r.startTime).Seconds(), describeCaller(request), operationNames[request.Operation],
+		fmt.Printf("%7.3f %7.3f %-11s %s %s/%s %v\n", startTime.Sub(submitTime).Seconds(),
+			time.Since(submitTime).Seconds(), describeCaller(request), operationNames[request.Operation],
 			request.Bucket.Name, request.Name, err)
 	}
-	return err
 }
 
 var operationNames = map[membucket.Operation]string{

@@ -15,12 +15,13 @@ import (
 )
 
 var (
-	traceFlag     = flag.Bool("trace-requests", false, "print the start and end of every store request")
-	rateFlag      = flag.Float64("gbps", 10, "rate of each VM in TestChosenJob")
-	latencyFlag   = flag.Duration("latency", 200*time.Millisecond, "delay of each store request in TestChosenJob")
-	roundTripFlag = flag.Duration("rtt", 200*time.Millisecond, "round-trip time between all hosts in TestChosenJob")
-	countFlag     = flag.Int("objects", 0, "number of objects in TestChosenJob")
-	sizeFlag      = flag.Int64("bytes", 4_000_000, "mean object size in TestChosenJob")
+	traceFlag       = flag.Bool("trace-requests", false, "print the start and end of every store request")
+	rateFlag        = flag.Float64("gbps", 10, "rate of each VM in TestChosenJob")
+	latencyFlag     = flag.Duration("latency", 200*time.Millisecond, "delay of each store request in TestChosenJob")
+	listLatencyFlag = flag.Duration("list-latency", 0, "delay of each listing page, if it differs from other requests")
+	roundTripFlag   = flag.Duration("rtt", 200*time.Millisecond, "round-trip time between all hosts in TestChosenJob")
+	countFlag       = flag.Int("objects", 0, "number of objects in TestChosenJob")
+	sizeFlag        = flag.Int64("bytes", 4_000_000, "mean object size in TestChosenJob")
 )
 
 func TestMain(m *testing.M) {
