@@ -31,7 +31,7 @@ type MetadataReplacer interface {
 	ReplaceMetadata(ctx context.Context, name string, isExpected func(current []byte) bool, content []byte) error
 }
 
-// LateRequestChecker is implemented by a Writer of a store whose fence may fail to revoke a request.
+// LateRequestChecker is implemented by a Store whose fence may fail to revoke a request.
 type LateRequestChecker interface {
 	// CheckLateRequests returns ErrOutage while a request of a fenced writer can still replace or delete an object.
 	CheckLateRequests(ctx context.Context) error

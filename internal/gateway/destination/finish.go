@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/job/scan"
@@ -51,15 +54,14 @@ type finisher struct {
 
 	scan  *scan.Task
 	state *wire.FinishState
+	// checkedFiles lets the steps of the check share their reads.
+	checkedFiles fileCache
 	// progress is set if later tasks continue the scan.
 	progress *wire.ScanProgress
 }
 
-func (f *finisher) runTask(ctx context.Context) (err error) {
-	marker, err := f.readMarker(ctx)
-	if err != nil {
-		return err
-	}
+func (f *finisher) runTask(ctx context.Context) error {
+	marker, err := f.readMarkerAndOwner(ctx)
 	isCompleted := marker != nil && marker.JobID == f.config.JobID && marker.Pass == f.pass.GetNumber()
 	if isCompleted {
 		f.completion = marker
@@ -69,11 +71,7 @@ func (f *finisher) runTask(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if f.task.GetReleaseOnly() {
-		f.writers.disableClaims()
-	}
 	completes := f.task.GetComplete() && !isCompleted
-	f.owner, err = f.writers.readOwner(ctx, f.target, false)
 	if err == nil && f.state.ClaimUnixNanos != 0 && !isCompleted &&
 		(f.owner == nil || f.owner.ClaimTime.UnixNano() != f.state.ClaimUnixNanos) {
 		return describeClaimLoss("during the final check")
@@ -98,7 +96,10 @@ func (f *finisher) runTask(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	err = f.useWriter(ctx, func() error { return f.endClaim(ctx, completes) })
+	err = f.endClaim(ctx, completes)
+	if f.writer != nil {
+		defer f.writer.Close()
+	}
 	// A writer whose files were deleted along with the destination's objects also reports ErrFenced.
 	if errors.Is(err, store.ErrFenced) && f.task.GetComplete() {
 		if owner, readErr := f.writers.readOwnRecord(ctx, f.target); owner == nil && readErr == nil {
@@ -108,20 +109,30 @@ func (f *finisher) runTask(ctx context.Context) (err error) {
 	return err
 }
 
-// readMarker returns nil for a marker that cannot be read, which is replaced. As the task's first request, it fails
-// only the cleanup of a store that does not answer within retry.Timeout.
-func (f *finisher) readMarker(ctx context.Context) (*receipt.Marker, error) {
-	if f.task.GetComplete() {
-		marker, _ := receipt.ReadCompletion(ctx, f.target, f.writers.origin)
-		return marker, nil
+// readMarkerAndOwner sets f.owner, and returns the marker even with an error. A marker that cannot be read is nil, and is
+// replaced. As the task's first request, it fails only the cleanup of a store that does not answer within retry.Timeout.
+func (f *finisher) readMarkerAndOwner(ctx context.Context) (marker *receipt.Marker, _ error) {
+	readOwner := func() (err error) {
+		f.owner, err = f.writers.readOwner(ctx, f.target, false)
+		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, retry.Timeout)
+	if f.task.GetComplete() {
+		err := pipeline.RunTogether(readOwner, func() error {
+			marker, _ = receipt.ReadCompletion(ctx, f.target, f.writers.origin)
+			return nil
+		})
+		return marker, err
+	}
+	markerCtx, cancel := context.WithTimeout(ctx, retry.Timeout)
 	defer cancel()
-	marker, _ := receipt.ReadCompletion(ctx, f.target, f.writers.origin)
-	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+	marker, _ = receipt.ReadCompletion(markerCtx, f.target, f.writers.origin)
+	if errors.Is(markerCtx.Err(), context.DeadlineExceeded) {
 		return nil, fmt.Errorf("%w: no answer for %v", store.ErrOutage, retry.Timeout)
 	}
-	return marker, nil
+	if f.task.GetReleaseOnly() {
+		f.writers.disableClaims() // No claim may follow a read that has found no owner record.
+	}
+	return marker, readOwner()
 }
 
 // checkCompletedCopy finds losses since marker, which is hours old if other destinations took longer.
@@ -188,22 +199,31 @@ func (f *finisher) revokeScopes(ctx context.Context, formatID func(scope) string
 	return scope{f.config.JobID, f.pass.GetNumber()}.revokeThrough(ctx, f.target, formatID)
 }
 
-func (f *finisher) useWriter(ctx context.Context, write func() error) error {
+// openWriter also runs read, which may be nil, and changes no metadata through f.target. That follows the fence of any lost
+// gateway, whose last changes it must see.
+func (f *finisher) openWriter(ctx context.Context, read func() error) error {
+	topology := f.tokens.getTopology()
+	// Any gateway writes the same files for a shard, so a lost one can disturb only the steps between the shards.
+	needsFence := !f.scan.HasShard() && len(topology.GetFencedGatewayIds()) > 0
+	var reads errgroup.Group
+	if read != nil && !needsFence {
+		reads.Go(read)
+	}
 	scopeID := getScope(f.owner).formatFinishID()
 	writer, err := f.target.OpenWriter(ctx, scopeID, f.config.GatewayID)
+	readErr := reads.Wait()
 	if err != nil {
 		return err
 	}
-	defer writer.Close()
 	f.writer = &scopedWriter{Writer: writer, scopeID: scopeID}
 	f.target = store.FenceMetadata(f.target, writer)
-	// Any gateway writes the same files for a shard, so a lost one can disturb only the steps between the shards.
-	if !f.scan.HasShard() {
-		if err := f.writer.fenceLostGateways(ctx, f.target, f.tokens.getTopology()); err != nil {
-			return err
-		}
+	if !needsFence {
+		return readErr
 	}
-	return write()
+	if err := f.writer.fenceLostGateways(ctx, f.target, topology); err != nil || read == nil {
+		return err
+	}
+	return read()
 }
 
 // listSteps returns the steps of a task with Complete. Their indexes are part of a stored checkpoint.
@@ -229,7 +249,13 @@ func (f *finisher) listSteps() []*scan.Step {
 }
 
 func (f *finisher) endClaim(ctx context.Context, completes bool) (err error) {
-	if completes || f.task.GetCheckOnly() {
+	runsScan := completes || f.task.GetCheckOnly()
+	if !runsScan || !f.scan.IsFirst() { // Otherwise startCheck opens it.
+		if err := f.openWriter(ctx, nil); err != nil {
+			return err
+		}
+	}
+	if runsScan {
 		f.progress, err = f.scan.Run(ctx, f.listSteps())
 		if f.progress != nil || f.task.GetCheckOnly() {
 			return err

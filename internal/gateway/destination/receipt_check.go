@@ -4,12 +4,10 @@ package destination
 // after the pass wrote its first receipt file.
 
 import (
-	"cmp"
 	"context"
 	"math"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/job/scan"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -17,43 +15,54 @@ import (
 )
 
 func (f *finisher) getPassTotals() receipt.PassTotals {
-	return receipt.PassTotals{
+	totals := receipt.PassTotals{
 		JobID: f.config.JobID, Pass: f.pass,
 		FileCount: f.task.GetReceiptFileCount(), ObjectCount: f.task.GetTotal().GetObjects(),
-		WasUnowned:    f.owner.FollowsComparison && f.owner.Pass == f.pass.GetNumber(),
-		RequireObject: func(ctx context.Context, key string) error { return f.requireObjects(ctx, f.target, key) },
+		WasUnowned: f.owner.FollowsComparison && f.owner.Pass == f.pass.GetNumber(),
 	}
+	// Otherwise the object step requires the object of every receipt of the pass.
+	if !f.comparesObjects() || f.task.GetHasFailures() {
+		totals.RequireObject = func(ctx context.Context, key string) error { return f.requireObjects(ctx, f.target, key) }
+	}
+	return totals
 }
 
-// startCheck makes the requests that do not depend on the number of keys.
+// startCheck opens the writer, and makes the requests that do not depend on the number of keys.
 func (f *finisher) startCheck(ctx context.Context) error {
 	f.state.ClaimUnixNanos = f.owner.ClaimTime.UnixNano()
 	f.discardSnapshot()
-	var steps errgroup.Group
-	steps.Go(func() error {
-		if f.writers.isWholeRoot() {
-			f.removeRecordedProbes(ctx)
-		}
-		return nil
+	err := f.openWriter(ctx, func() error {
+		return pipeline.RunTogether(func() error { return f.checkSampleKey(ctx) }, func() error { return f.checkRuns(ctx) })
 	})
-	// The checks that follow find the effect of a late request, once there can be no further one.
-	if checker, isChecker := f.writer.Writer.(store.LateRequestChecker); isChecker && !f.task.GetCheckOnly() {
-		if err := checker.CheckLateRequests(ctx); err != nil {
-			return cmp.Or(steps.Wait(), err)
-		}
+	if f.writer != nil && f.writers.isWholeRoot() {
+		f.removeRecordedProbes(ctx)
 	}
-	if f.task.GetTotal().GetObjects() == 0 {
-		return steps.Wait()
+	return err
+}
+
+// checkSampleKey first rules out any further late request, so that it and the later steps find the effect of each.
+func (f *finisher) checkSampleKey(ctx context.Context) error {
+	target, err := f.config.GetStore() // The fence of f.target hides the store's optional interfaces.
+	if checker, isChecker := target.(store.LateRequestChecker); isChecker && !f.task.GetCheckOnly() {
+		err = checker.CheckLateRequests(ctx)
 	}
+	key := string(f.task.GetSampleKey())
 	// The sample key may be one that has failed.
-	if key := string(f.task.GetSampleKey()); key != "" && !f.task.GetHasFailures() {
-		steps.Go(func() error { return f.requireObjects(ctx, f.target, key) })
+	if err != nil || f.task.GetTotal().GetObjects() == 0 || key == "" || f.task.GetHasFailures() {
+		return err
+	}
+	return f.requireObjects(ctx, f.target, key)
+}
+
+func (f *finisher) checkRuns(ctx context.Context) error {
+	if f.task.GetTotal().GetObjects() == 0 {
+		return nil
 	}
 	table, err := f.openRangeTable(ctx)
-	if err == nil {
-		err = f.getPassTotals().CheckRuns(table)
+	if err != nil {
+		return err
 	}
-	return cmp.Or(steps.Wait(), err)
+	return f.getPassTotals().CheckRuns(table)
 }
 
 // countReceipts returns a lower bound on the destination's receipts.
@@ -84,7 +93,7 @@ func (f *finisher) buildFileStep(isAffected bool) *scan.Step {
 			if isAffected {
 				maxCount = math.MaxInt64
 			}
-			counts, err := f.getPassTotals().CheckFiles(ctx, f.target, names, slice, maxCount)
+			counts, err := f.getPassTotals().CheckFiles(ctx, f.getCheckedStore(), names, slice, maxCount)
 			slice.Found.Finish = &wire.FinishState{PassFileCount: counts.PassFileCount, FileReceiptCount: counts.ReceiptCount}
 			return err
 		},

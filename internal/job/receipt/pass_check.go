@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
+	"github.com/hopcopy/hopcopy/internal/base/recordfile"
 	"github.com/hopcopy/hopcopy/internal/job/scan"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -97,7 +98,12 @@ func (p PassTotals) CheckFiles(
 		}
 		return checkedFile{name, counts}, err
 	}
-	files := pipeline.Map(pipeline.StreamSlice(names.SelectRange(slice.Keys)), checkConcurrency, check)
+	concurrency := checkConcurrency
+	// A large fleet writes many small files.
+	if int64(len(names)) <= p.FileCount && p.ObjectCount <= p.FileCount*recordfile.MaxRecords/smallFileFactor {
+		concurrency *= smallFileFactor / 2
+	}
+	files := pipeline.Map(pipeline.StreamSlice(names.SelectRange(slice.Keys)), concurrency, check)
 	for file, err := range files.Iterate(ctx) {
 		if err != nil {
 			return total, err

@@ -95,6 +95,9 @@ func NewTask(message *wire.ScanTask) *Task {
 // HasShard reports whether other tasks of the scan may be running.
 func (t *Task) HasShard() bool { return t.message.GetShard() != nil }
 
+// IsFirst reports whether the task starts at the scan's first step.
+func (t *Task) IsFirst() bool { return t.message.GetStep() == 0 && !t.HasShard() }
+
 // GetSliceKeyCount returns zero if slices have no limit.
 func (t *Task) GetSliceKeyCount() int64 { return t.message.GetSliceKeyCount() }
 

@@ -32,17 +32,17 @@ func (r *writerRegistry) recordUnrevoked(ctx context.Context, recordName string,
 }
 
 // CheckLateRequests implements store.LateRequestChecker. It deletes the records that have expired.
-func (w *writer) CheckLateRequests(ctx context.Context) error {
-	return w.metadata.streamMetadataNames(unrevokedDirectory)(ctx, func(name string) error {
-		record, err := w.writers.readRecord(ctx, name)
+func (r *writerRegistry) CheckLateRequests(ctx context.Context) error {
+	return r.metadata.streamMetadataNames(unrevokedDirectory)(ctx, func(name string) error {
+		record, err := r.readRecord(ctx, name)
 		if err != nil {
 			return ignoreNotFound(err)
 		}
 		if !time.Now().Before(record.Expiry) {
-			return w.metadata.deleteFile(ctx, name)
+			return r.metadata.deleteFile(ctx, name)
 		}
 		return VisitConcurrently(ctx, record.Replacements, func(ctx context.Context, recorded replacement) error {
-			object, err := w.root.client.StatObject(ctx, w.root.prefix+recorded.Key)
+			object, err := r.root.client.StatObject(ctx, r.root.prefix+recorded.Key)
 			if err != nil || object.Version != recorded.Version {
 				return ignoreNotFound(err)
 			}

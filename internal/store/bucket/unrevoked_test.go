@@ -18,7 +18,7 @@ func TestUnrevokedRequestIsReportedUntilItsVersionIsGoneOrItExpires(t *testing.T
 	versions := storetest.PutObjects(t, writer, buildUpdate("replaced", "old", ""), buildUpdate("deleted", "old", ""))
 	next, err := b.store.OpenWriter(t.Context(), "next-job", "gateway")
 	require.NoError(t, err)
-	checker := next.(store.LateRequestChecker)
+	checker := b.store.(store.LateRequestChecker)
 	fenceWithoutTags := func(gatewayID string) {
 		b.SetHandler(func(e *bucketserver.Exchange) {
 			if e.Request.URL.Query().Has("tagging") {
