@@ -33,6 +33,9 @@ const (
 	writerFenced = "fenced 1\n"
 )
 
+// uploadConcurrency bounds the uploads that the end of a job reads or discards at a time.
+const uploadConcurrency = 16
+
 // joinName does not clean the result, so that resolveMetadata rejects an empty or ".." ID.
 func joinName(components ...string) string { return strings.Join(components, "/") }
 
@@ -116,16 +119,23 @@ func (r *writerRegistry) FinishJob(ctx context.Context, jobID string) error {
 
 // discardAbandonedUploads covers all finished jobs, because a frozen gateway can stage a part after its job's cleanup.
 func (r *writerRegistry) discardAbandonedUploads(ctx context.Context) error {
-	previousDirectory := ""
-	return r.metadata.streamMetadataNames(stagingDirectory)(ctx, func(name string) error {
-		components := strings.Split(name, "/")
-		if len(components) != 4 || path.Dir(name) == previousDirectory {
-			return nil
-		}
-		previousDirectory = path.Dir(name)
-		if isFinished, err := r.IsJobFinished(ctx, components[1]); !isFinished {
-			return err
-		}
-		return r.uploads.discardUpload(ctx, previousDirectory)
-	})
+	directories := func(ctx context.Context, emit func(string) error) error {
+		var previousDirectory, jobID string
+		var isFinished bool
+		return r.metadata.streamMetadataNames(stagingDirectory)(ctx, func(name string) (err error) {
+			components := strings.Split(name, "/")
+			if len(components) != 4 || path.Dir(name) == previousDirectory {
+				return nil
+			}
+			if previousDirectory = path.Dir(name); components[1] != jobID {
+				jobID = components[1]
+				isFinished, err = r.IsJobFinished(ctx, jobID)
+			}
+			if !isFinished {
+				return err
+			}
+			return emit(previousDirectory)
+		})
+	}
+	return pipeline.RunEach(ctx, directories, uploadConcurrency, r.uploads.discardUpload)
 }

@@ -46,14 +46,22 @@ func (u *uploadRegistry) abortOrphanedUploads(ctx context.Context, jobID string)
 	}
 	suffixes := map[string]bool{}
 	isRecorded := map[string]bool{}
-	err := u.metadata.streamMetadataNames(joinName(stagingDirectory, jobID))(ctx, func(name string) error {
-		if path.Base(name) != recordName {
+	directories := func(ctx context.Context, emit func(string) error) error {
+		return u.metadata.streamMetadataNames(joinName(stagingDirectory, jobID))(ctx, func(name string) error {
+			if path.Base(name) == recordName {
+				return emit(path.Dir(name))
+			}
 			suffixes[path.Ext(name)] = true
 			return nil
-		}
-		recorded, err := u.readUpload(ctx, path.Dir(name))
-		isRecorded[recorded.ID] = true
-		return ignoreNotFound(err)
+		})
+	}
+	readID := func(ctx context.Context, directory string) (string, error) {
+		recorded, err := u.readUpload(ctx, directory)
+		return recorded.ID, ignoreNotFound(err)
+	}
+	err := pipeline.Map(directories, uploadConcurrency, readID)(ctx, func(uploadID string) error {
+		isRecorded[uploadID] = true
+		return nil
 	})
 	if err != nil || len(suffixes) == 0 {
 		return err
