@@ -13,6 +13,56 @@ type MetadataWriter interface {
 	DeleteMetadata(ctx context.Context, name string) error
 }
 
+// A PreparedChange checks the writer's fence, and then makes a change whose other requests have been sent.
+type PreparedChange func(ctx context.Context) error
+
+// MetadataPreparer is implemented by a MetadataWriter whose changes take several requests, of which only the last has an
+// effect. The others can overlap the caller's earlier steps.
+type MetadataPreparer interface {
+	// PrepareFileDeletion and PrepareDirectoryDeletion read what name holds. Their result may leave what is written later,
+	// and sends no request if name was absent.
+	PrepareFileDeletion(ctx context.Context, name string) (PreparedChange, error)
+	PrepareDirectoryDeletion(ctx context.Context, name string) (PreparedChange, error)
+	// WriteRevocableAfter is WriteRevocableMetadata that publishes content only after a call of wait has returned nil.
+	WriteRevocableAfter(ctx context.Context, name string, content []byte, wait func() error) error
+}
+
+// GetPreparer returns writer, or an adapter that prepares nothing.
+func GetPreparer(writer MetadataWriter) MetadataPreparer {
+	if preparer, isPreparer := writer.(MetadataPreparer); isPreparer {
+		return preparer
+	}
+	return sequentialPreparer{writer}
+}
+
+type sequentialPreparer struct{ writer MetadataWriter }
+
+func (p sequentialPreparer) PrepareFileDeletion(_ context.Context, name string) (PreparedChange, error) {
+	return func(ctx context.Context) error { return p.writer.DeleteMetadata(ctx, name) }, nil
+}
+
+func (p sequentialPreparer) PrepareDirectoryDeletion(ctx context.Context, name string) (PreparedChange, error) {
+	return p.PrepareFileDeletion(ctx, name)
+}
+
+func (p sequentialPreparer) WriteRevocableAfter(ctx context.Context, name string, content []byte, wait func() error,
+) error {
+	if err := wait(); err != nil {
+		return err
+	}
+	return p.writer.WriteRevocableMetadata(ctx, name, content)
+}
+
+// DeleteMetadataFile is writer.DeleteMetadata for a name that is no directory. It need not return ErrFenced if name is
+// absent.
+func DeleteMetadataFile(ctx context.Context, writer MetadataWriter, name string) error {
+	deleteFile, err := GetPreparer(writer).PrepareFileDeletion(ctx, name)
+	if err != nil {
+		return err
+	}
+	return deleteFile(ctx)
+}
+
 // Deletion selects the object that Writer.DeleteObject removes.
 type Deletion struct {
 	Key     string

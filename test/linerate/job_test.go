@@ -30,7 +30,7 @@ import (
 const (
 	sourceRegion      = "aws:source"
 	destinationRegion = "aws:destination"
-	keyPrefix         = "data/run-"
+	keyPrefix         = "data/run/"
 	// requestBytesPerSecond is the rate of one store request.
 	requestBytesPerSecond = 87e6
 	// The steady rate is that between these shares of the bytes.
@@ -45,6 +45,8 @@ type scenario struct {
 	objectBytes                 units.Bytes
 	// connectionRate follows from roundTripTime if it is zero.
 	connectionRate units.Gbps
+	// isForDirectory makes the job claim only the directory of its objects.
+	isForDirectory bool
 	// injectFault, if set, precedes each request of the job. Its error is the response.
 	injectFault func(context.Context, *membucket.Request) error
 }
@@ -213,6 +215,9 @@ func (r *jobRun) runJob(ctx context.Context) *hopcopyv1.Job {
 		Source:             &hopcopyv1.Location{Region: sourceRegion, Url: "s3://source/data"},
 		Destinations:       []*hopcopyv1.Location{{Region: destinationRegion, Url: "s3://destination/data"}},
 		MaxCostNanodollars: new(int64(units.RoundUpUSD(1000))),
+	}
+	if r.isForDirectory {
+		spec.Selection = &hopcopyv1.Selection{Directories: []string{"run/"}}
 	}
 	return submitAndWait(ctx, r.t, started, spec)
 }

@@ -21,6 +21,7 @@ var (
 	listLatencyFlag = flag.Duration("list-latency", 0, "delay of each listing page, if it differs from other requests")
 	roundTripFlag   = flag.Duration("rtt", 200*time.Millisecond, "round-trip time between all hosts in TestChosenJob")
 	countFlag       = flag.Int("objects", 0, "number of objects in TestChosenJob")
+	rangeFlag       = flag.Bool("directory", false, "make TestChosenJob a job for one directory")
 	sizeFlag        = flag.Int64("bytes", 4_000_000, "mean object size in TestChosenJob")
 )
 
@@ -39,7 +40,7 @@ func TestChosenJob(t *testing.T) {
 	}
 	runScenario(t, scenario{
 		vmRate: units.Gbps(*rateFlag), storeLatency: *latencyFlag, roundTripTime: *roundTripFlag,
-		objectCount: *countFlag, objectBytes: units.Bytes(*sizeFlag),
+		objectCount: *countFlag, objectBytes: units.Bytes(*sizeFlag), isForDirectory: *rangeFlag,
 	})
 }
 

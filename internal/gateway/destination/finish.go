@@ -51,6 +51,8 @@ type finisher struct {
 	writer *scopedWriter
 	// completion is set once this pass has completed the job's range.
 	completion *receipt.Marker
+	// release is set by prepareRelease.
+	release store.PreparedChange
 
 	scan  *scan.Task
 	state *wire.FinishState
@@ -274,7 +276,7 @@ func (f *finisher) endClaim(ctx context.Context, completes bool) (err error) {
 	case !f.writers.isWholeRoot():
 		err = f.endRangeClaim(ctx)
 	case !f.task.GetKeepsClaim():
-		err = f.deleteRootClaim(ctx)
+		err = f.deleteClaim(ctx)
 	}
 	if err != nil || f.task.GetKeepsClaim() {
 		return err
@@ -283,14 +285,52 @@ func (f *finisher) endClaim(ctx context.Context, completes bool) (err error) {
 	return getScope(f.owner).revokeThrough(ctx, f.target, scope.formatFinishID)
 }
 
-func (f *finisher) deleteRootClaim(ctx context.Context) error {
-	if f.deletesObjects() || f.hasWithdrawnMarker.Load() || f.pass.GetNumber() > 1 {
-		if err := f.target.DeleteMetadata(ctx, deletionsDirectory); err != nil {
+// prepareRelease reads what the end of the claim deletes. No writer of the job's data may be open.
+func (f *finisher) prepareRelease(ctx context.Context) error {
+	directories := []string{receipt.ExpectationDirectory}
+	if !f.writers.isWholeRoot() {
+		directories = listJobDirectories(f.config.JobID)
+	} else if f.deletesObjects() || f.hasWithdrawnMarker.Load() || f.pass.GetNumber() > 1 {
+		directories = append(directories, deletionsDirectory)
+	}
+	preparer := store.GetPreparer(f.writer.Writer)
+	deletions := make([]store.PreparedChange, len(directories))
+	var deleteOwner store.PreparedChange
+	err := pipeline.RunTogether(func() error {
+		return pipeline.VisitIndexes(ctx, len(directories), len(directories), func(ctx context.Context, i int) (err error) {
+			deletions[i], err = preparer.PrepareDirectoryDeletion(ctx, directories[i])
+			return err
+		})
+	}, func() (err error) {
+		if f.writers.isWholeRoot() {
+			deleteOwner, err = preparer.PrepareFileDeletion(ctx, receipt.FormatOwnerName(f.config.JobID, true))
+			return err
+		}
+		deleteOwner = f.deleteRangeFlags
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	// The owner record is deleted last, because it keeps other jobs from writing to those directories.
+	f.release = func(ctx context.Context) error {
+		err := pipeline.VisitIndexes(ctx, len(deletions), len(deletions),
+			func(ctx context.Context, i int) error { return deletions[i](ctx) })
+		if err != nil {
+			return err
+		}
+		return deleteOwner(ctx)
+	}
+	return nil
+}
+
+// deleteClaim deletes the job's working files and its owner record. It follows any marker, because a finish that is
+// repeated before that needs both.
+func (f *finisher) deleteClaim(ctx context.Context) error {
+	if f.release == nil {
+		if err := f.prepareRelease(ctx); err != nil {
 			return err
 		}
 	}
-	if err := f.target.DeleteMetadata(ctx, receipt.ExpectationDirectory); err != nil {
-		return err
-	}
-	return receipt.DeleteOwner(ctx, f.target)
+	return f.release(ctx)
 }

@@ -99,8 +99,8 @@ func (c *destinationLocker) admitClaim(ctx context.Context, target, fenced store
 // endRangeClaim is endStaleClaim that also removes the files of the claim, which no other job replaces.
 func (c *destinationLocker) endRangeClaim(ctx context.Context, target store.Store, owner *receipt.Owner) error {
 	err := c.endStaleClaim(ctx, target, owner)
-	if err == nil {
-		err = deleteJobFiles(ctx, target, owner.JobID)
+	if directories := listJobDirectories(owner.JobID); err == nil {
+		err = pipeline.RunEach(ctx, pipeline.StreamSlice(directories), len(directories), target.DeleteMetadata)
 	}
 	if err == nil {
 		err = target.DeleteMetadata(ctx, receipt.FormatRangeDirectory(owner.JobID))
@@ -108,18 +108,9 @@ func (c *destinationLocker) endRangeClaim(ctx context.Context, target store.Stor
 	return err
 }
 
-// deleteJobFiles deletes what only the unfinished job with jobID needs.
-func deleteJobFiles(ctx context.Context, target store.Metadata, jobID string) error {
-	return deleteNames(ctx, target, deletionsDirectory+"/"+jobID, receipt.ExpectationDirectory+"/"+jobID)
-}
-
-// A metadataDeleter is a store or a writer.
-type metadataDeleter interface {
-	DeleteMetadata(ctx context.Context, name string) error
-}
-
-func deleteNames(ctx context.Context, target metadataDeleter, names ...string) error {
-	return pipeline.RunEach(ctx, pipeline.StreamSlice(names), len(names), target.DeleteMetadata)
+// listJobDirectories returns what only the unfinished job with jobID needs.
+func listJobDirectories(jobID string) []string {
+	return []string{deletionsDirectory + "/" + jobID, receipt.ExpectationDirectory + "/" + jobID}
 }
 
 // fenceClosers revokes each writer that may write the root's marker or delete its shared record. Its job then looks at
@@ -260,7 +251,7 @@ func announceChange(ctx context.Context, target store.Store, writer store.Metada
 		return err
 	}
 	return pipeline.RunTogether(func() error { return receipt.DeleteMarker(ctx, writer) },
-		func() error { return writer.DeleteMetadata(ctx, receipt.FormatCompletionName(owner.Origin)) })
+		func() error { return store.DeleteMetadataFile(ctx, writer, receipt.FormatCompletionName(owner.Origin)) })
 }
 
 func buildFlag(owner *receipt.Owner, kind receipt.FlagKind) receipt.RangeFlag {

@@ -67,7 +67,7 @@ func (f *finisher) endRangeClaim(ctx context.Context) error {
 		return err
 	}
 	closer := rootCloser{
-		destinationLocker: &f.writers.destinationLocker, target: target, owner: f.owner, writer: f.writer,
+		destinationLocker: &f.writers.destinationLocker, target: target, owner: f.owner, writer: f.writer.Writer,
 		isReleasing: !f.task.GetKeepsClaim(), removeProbes: f.removeRecordedProbes,
 	}
 	if f.task.GetComplete() {
@@ -76,10 +76,7 @@ func (f *finisher) endRangeClaim(ctx context.Context) error {
 	if err := closer.closeRoot(ctx); err != nil || !closer.isReleasing {
 		return err
 	}
-	if err := deleteJobFiles(ctx, f.target, f.config.JobID); err != nil {
-		return err
-	}
-	return f.target.DeleteMetadata(ctx, receipt.FormatRangeDirectory(f.config.JobID))
+	return f.deleteClaim(ctx)
 }
 
 // abandonRangeClaim removes a claim under which the job has changed nothing. Other jobs may have left the shared record
@@ -139,7 +136,9 @@ func (c rootCloser) attemptClose(ctx context.Context, flag receipt.RangeFlag, wr
 		if err != nil {
 			return err
 		}
-		return deleteNames(ctx, c.writer, append(names, buildFlag(c.owner, receipt.FlagCompacting).FormatName())...)
+		names = append(names, buildFlag(c.owner, receipt.FlagCompacting).FormatName())
+		return pipeline.VisitIndexes(ctx, len(names), len(names),
+			func(ctx context.Context, i int) error { return store.DeleteMetadataFile(ctx, c.writer, names[i]) })
 	})
 	if err != nil {
 		return false, err
@@ -156,11 +155,22 @@ func (c rootCloser) attemptClose(ctx context.Context, flag receipt.RangeFlag, wr
 		func(claim receipt.RangeClaim) bool { return claim.HasFlag(receipt.FlagWriting) })
 	hasOwner := slices.ContainsFunc(claims.active,
 		func(claim receipt.RangeClaim) bool { return !claim.HasFlag(receipt.FlagReleasing) })
-	if c.completion != nil && !hasWriter {
-		err = c.writeRootMarker(ctx, writer)
+	if hasWriter {
+		return false, nil
 	}
-	if err == nil && c.isReleasing && !hasOwner && !hasWriter {
+	isLastOwner := c.isReleasing && !hasOwner
+	var deleteRecord store.PreparedChange
+	err = pipeline.RunTogether(func() error { return c.writeRootMarker(ctx, writer) }, func() (err error) {
+		if isLastOwner {
+			deleteRecord, err = c.prepareRecordDeletion(ctx, writer)
+		}
+		return err
+	})
+	if err == nil && isLastOwner {
 		err = c.deleteSharedFiles(ctx, writer)
+	}
+	if err == nil && deleteRecord != nil { // The record keeps a job for the whole root out until then.
+		err = deleteRecord(ctx)
 	}
 	return errors.Is(err, store.ErrFenced), err
 }
@@ -179,6 +189,9 @@ func (c rootCloser) fenceEarlierAttempts(ctx context.Context, claims rangeClaims
 
 // writeRootMarker keeps a marker that another job has written since the last change.
 func (c rootCloser) writeRootMarker(ctx context.Context, writer store.Writer) error {
+	if c.completion == nil {
+		return nil
+	}
 	var history receipt.JobHistory
 	var table *receipt.Table
 	err := pipeline.RunTogether(func() (err error) {
@@ -209,9 +222,14 @@ func (c rootCloser) deleteSharedFiles(ctx context.Context, writer store.Writer) 
 			return err
 		}
 	}
+	return nil
+}
+
+// prepareRecordDeletion returns nil unless the root has the shared record.
+func (c rootCloser) prepareRecordDeletion(ctx context.Context, writer store.Writer) (store.PreparedChange, error) {
 	// A job that abandons its claim may have met the record of a job for the whole root.
 	if owner, err := receipt.ReadOwner(ctx, c.target); !owner.IsShared() {
-		return err
+		return nil, err
 	}
-	return receipt.DeleteOwner(ctx, store.FenceMetadata(c.target, writer))
+	return store.GetPreparer(writer).PrepareFileDeletion(ctx, receipt.FormatOwnerName("", true))
 }

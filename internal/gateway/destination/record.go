@@ -38,7 +38,7 @@ func (f *finisher) sealReceipts(ctx context.Context) error {
 	var steps errgroup.Group
 	steps.Go(func() error { return f.revokeScopes(ctx, scope.formatDataID) })
 	steps.Go(func() (err error) {
-		if err = announceChange(ctx, f.target, f.writer, f.owner); err == nil {
+		if err = announceChange(ctx, f.target, f.writer.Writer, f.owner); err == nil {
 			unfinished, err = receipt.ResolveUnfinished(ctx, f.target, f.writers.origin, f.task.GetHasDeferrals())
 		}
 		return err
@@ -46,20 +46,10 @@ func (f *finisher) sealReceipts(ctx context.Context) error {
 	if err := steps.Wait(); err != nil {
 		return err
 	}
-	err := receipt.ResolveIntents(ctx, f.target, f.config.JobID, f.pass, f.owner.Directories)
-	if errors.Is(err, receipt.ErrDeletionUndone) {
-		return outcome.WithClass(outcome.StateLost, err)
-	} else if err != nil {
-		f.config.Logger.Warn("resolving intents failed; the next job repeats it", "error", f.annotateError(err))
-	}
-	// Each publication has a receipt now, unless an unfinished job has made it.
-	if f.policy.DeliversOnce && len(unfinished) == 0 && f.writers.isWholeRoot() {
-		if err := f.target.DeleteMetadata(ctx, store.PublicationDirectory); err != nil {
-			return err
-		}
-	}
+	// The listings follow the revocation, after which no writer adds a file. Resolving intents changes no file's keys.
 	f.state.HasUnfinished = len(unfinished) > 0
 	f.discardSnapshot()
+	steps.Go(func() error { return f.resolveIntents(ctx) })
 	steps.Go(func() error {
 		_, err := f.listRecord(ctx)
 		return err
@@ -77,6 +67,21 @@ func (f *finisher) sealReceipts(ctx context.Context) error {
 	}
 	if err != nil {
 		f.warnOfCompactionFailure(err)
+	}
+	return nil
+}
+
+// resolveIntents must follow the revocation of the job's writers.
+func (f *finisher) resolveIntents(ctx context.Context) error {
+	err := receipt.ResolveIntents(ctx, f.target, f.config.JobID, f.pass, f.owner.Directories)
+	if errors.Is(err, receipt.ErrDeletionUndone) {
+		return outcome.WithClass(outcome.StateLost, err)
+	} else if err != nil {
+		f.config.Logger.Warn("resolving intents failed; the next job repeats it", "error", f.annotateError(err))
+	}
+	// Each publication has a receipt now, unless an unfinished job has made it.
+	if f.policy.DeliversOnce && !f.state.HasUnfinished && f.writers.isWholeRoot() {
+		return f.target.DeleteMetadata(ctx, store.PublicationDirectory)
 	}
 	return nil
 }
@@ -163,21 +168,35 @@ func (f *finisher) recordCompletion(ctx context.Context) error {
 		}
 	}
 	delivery := receipt.Delivery{Origin: origin, StartTime: f.owner.ClaimTime, EndTime: time.Now().UTC()}
-	var search errgroup.Group
+	var search, release, writes errgroup.Group
 	search.Go(func() error { return table.FindRetiredRanges(ctx) })
-	deliveryErr := table.NewRecordWriter(origin.JobID).WriteSummary(ctx, f.state.Record, &delivery)
-	if deliveryErr == nil && f.task.GetHasDeferrals() && f.pass.GetNumber() > 1 {
-		deliveryErr = receipt.KeepAsWriter(ctx, f.target, &delivery)
+	if !f.task.GetKeepsClaim() {
+		release.Go(func() error { return f.prepareRelease(ctx) })
 	}
-	err = search.Wait()
-	if deliveryErr != nil {
-		return deliveryErr
+	// A failed preparation is repeated after the marker.
+	defer func() { _, _ = search.Wait(), release.Wait() }()
+	if err := table.NewRecordWriter(origin.JobID).SummarizeFiles(ctx, f.state.Record, &delivery); err != nil {
+		return err
 	}
-	if err == nil {
-		err = f.finishCompaction(ctx, table)
+	writes.Go(func() error { return f.writeSummary(ctx, &delivery) })
+	updateTable := func() {
+		err := search.Wait()
+		if err == nil {
+			err = f.finishCompaction(ctx, table)
+		}
+		if err != nil {
+			f.warnOfCompactionFailure(err)
+		}
 	}
-	if err != nil {
-		f.warnOfCompactionFailure(err)
+	if f.state.Compaction == nil { // Only the index is left, which changes none of the marker's file counts.
+		writes.Go(func() error {
+			updateTable()
+			return nil
+		})
+	} else if err := writes.Wait(); err != nil {
+		return err
+	} else {
+		updateTable()
 	}
 	f.completion = &receipt.Marker{
 		Origin: origin, Pass: f.pass.GetNumber(),
@@ -189,7 +208,17 @@ func (f *finisher) recordCompletion(ctx context.Context) error {
 	if f.completion.ReceiptFileCounts = table.CountJobFiles(origin.JobID); f.writers.isWholeRoot() {
 		f.completion.ReceiptFileCounts = table.CountFiles()
 	}
-	return receipt.WriteCompletion(ctx, f.writer, *f.completion)
+	// The marker is staged during those writes, and appears after them.
+	err = receipt.WriteCompletion(ctx, f.writer.Writer, *f.completion, writes.Wait)
+	return cmp.Or(writes.Wait(), err)
+}
+
+func (f *finisher) writeSummary(ctx context.Context, delivery *receipt.Delivery) error {
+	err := delivery.WriteSummary(ctx, f.target)
+	if err == nil && f.task.GetHasDeferrals() && f.pass.GetNumber() > 1 {
+		err = receipt.KeepAsWriter(ctx, f.target, delivery)
+	}
+	return err
 }
 
 // finishCompaction deletes the inputs of the job's merge, if any, and writes the index.

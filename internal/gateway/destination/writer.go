@@ -132,7 +132,7 @@ func (p *writerProvider) prepareWrite(ctx context.Context) (*scopedWriter, error
 	if err == nil && !p.current.hasDeletedMarker {
 		var target store.Store
 		if target, err = p.config.GetStore(); err == nil {
-			err = announceChange(ctx, target, p.current, p.current.owner)
+			err = announceChange(ctx, target, p.current.Writer, p.current.owner)
 		}
 		p.current.hasDeletedMarker = err == nil
 	}

@@ -37,13 +37,13 @@ type Marker struct {
 
 // WriteMarker stores the completion marker. It is the last file that a job writes.
 func WriteMarker(ctx context.Context, writer store.MetadataWriter, marker Marker) error {
-	return writeMarker(ctx, writer, markerName, marker)
+	return writeMarker(ctx, writer.WriteRevocableMetadata, markerName, marker)
 }
 
-func writeMarker(ctx context.Context, writer store.MetadataWriter, name string, marker Marker) error {
+func writeMarker(ctx context.Context, write WriteFunc, name string, marker Marker) error {
 	marker.FormatVersion = documentVersion
 	marker.CompletionTime = time.Now().UTC()
-	return writeDocument(ctx, writer.WriteRevocableMetadata, name, marker)
+	return writeDocument(ctx, write, name, marker)
 }
 
 // FormatCompletionName returns the metadata name of the Marker which states that the job of origin is complete. That of a
@@ -55,9 +55,13 @@ func FormatCompletionName(origin Origin) string {
 	return formatDeliveryDirectory(origin.JobID) + "/" + markerName
 }
 
-// WriteCompletion is WriteMarker for the name that FormatCompletionName returns.
-func WriteCompletion(ctx context.Context, writer store.MetadataWriter, marker Marker) error {
-	return writeMarker(ctx, writer, FormatCompletionName(marker.Origin), marker)
+// WriteCompletion is WriteMarker for the name that FormatCompletionName returns. The marker appears only after
+// waitForFiles, which may be called repeatedly, has returned nil.
+func WriteCompletion(ctx context.Context, writer store.MetadataWriter, marker Marker, waitForFiles func() error) error {
+	write := func(ctx context.Context, name string, content []byte) error {
+		return store.GetPreparer(writer).WriteRevocableAfter(ctx, name, content, waitForFiles)
+	}
+	return writeMarker(ctx, write, FormatCompletionName(marker.Origin), marker)
 }
 
 // ReadCompletion is ReadMarker for the name that FormatCompletionName returns.
@@ -72,5 +76,5 @@ func ReadMarker(ctx context.Context, destination store.Metadata) (*Marker, error
 
 // DeleteMarker deletes the completion marker, if there is one.
 func DeleteMarker(ctx context.Context, writer store.MetadataWriter) error {
-	return writer.DeleteMetadata(ctx, markerName)
+	return store.DeleteMetadataFile(ctx, writer, markerName)
 }

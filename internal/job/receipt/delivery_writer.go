@@ -137,6 +137,14 @@ func (w RecordWriter) WriteSlice(ctx context.Context, plan *wire.BlockPlan, stor
 
 // WriteSummary completes a record whose slices have all ended, and sets the FileCount and Digest of delivery.
 func (w RecordWriter) WriteSummary(ctx context.Context, plan *wire.BlockPlan, delivery *Delivery) error {
+	if err := w.SummarizeFiles(ctx, plan, delivery); err != nil {
+		return err
+	}
+	return delivery.WriteSummary(ctx, w.Table.destination)
+}
+
+// SummarizeFiles is the part of WriteSummary that precedes Delivery.WriteSummary.
+func (w RecordWriter) SummarizeFiles(ctx context.Context, plan *wire.BlockPlan, delivery *Delivery) error {
 	destination := w.Table.destination
 	names, err := ListRecord(ctx, destination, w.jobID)
 	if err != nil {
@@ -167,12 +175,17 @@ func (w RecordWriter) WriteSummary(ctx context.Context, plan *wire.BlockPlan, de
 	}
 	delivery.FormatVersion = documentVersion
 	delivery.Digest = computeRecordDigest(checksums)
-	if delivery.IsUnfinished {
-		if err := writeDocument(ctx, destination.WriteMetadata, unfinishedDirectory+"/"+w.jobID, delivery); err != nil {
+	return nil
+}
+
+// WriteSummary stores d, which RecordWriter.SummarizeFiles has completed.
+func (d *Delivery) WriteSummary(ctx context.Context, destination store.Metadata) error {
+	if d.IsUnfinished {
+		if err := writeDocument(ctx, destination.WriteMetadata, unfinishedDirectory+"/"+d.JobID, d); err != nil {
 			return err
 		}
 	}
-	return writeDocument(ctx, destination.WriteMetadata, formatDeliveryName(w.jobID), delivery)
+	return writeDocument(ctx, destination.WriteMetadata, formatDeliveryName(d.JobID), d)
 }
 
 // findOriginals returns the only run whose files the record may have copies of, or a zero run.

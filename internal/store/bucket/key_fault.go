@@ -88,7 +88,7 @@ func (w *writer) probeWrites(ctx context.Context) error {
 	}
 	_, err := w.root.client.PutObject(ctx, Target{Name: w.root.prefix + probe.Source.Key, IsData: true}, probe.Content)
 	if err == nil {
-		err = w.uploadSinglePart(ctx, directory, probe)
+		err = w.uploadSinglePart(ctx, directory, probe, skipWait)
 	}
 	return err
 }

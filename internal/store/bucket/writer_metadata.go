@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
@@ -64,15 +65,25 @@ func locateMetadataUpload(jobID, gatewayID string) string {
 	return joinName(stagingDirectory, jobID, "metadata-"+gatewayID)
 }
 
-// WriteRevocableMetadata implements store.MetadataWriter. No fence can falsify the precondition that a name is absent,
-// so the content is staged as an upload of one part, which a fence discards.
+// WriteRevocableMetadata implements store.MetadataWriter.
 func (w *writer) WriteRevocableMetadata(ctx context.Context, name string, content []byte) error {
+	return w.WriteRevocableAfter(ctx, name, content, skipWait)
+}
+
+func skipWait() error { return nil }
+
+// WriteRevocableAfter implements store.MetadataPreparer. No fence can falsify the precondition that a name is absent,
+// so the content is staged as an upload of one part, which a fence discards.
+func (w *writer) WriteRevocableAfter(ctx context.Context, name string, content []byte, wait func() error) error {
 	file := store.Object{Key: joinName(store.MetadataDirectory, name), Size: units.Bytes(len(content))}
 	upload := func() error {
 		return w.uploadSinglePart(ctx, locateMetadataUpload(w.jobID, w.gatewayID),
-			store.WholeObject{Source: file, Content: content})
+			store.WholeObject{Source: file, Content: content}, wait)
 	}
 	err := upload()
+	if waitErr := wait(); waitErr != nil {
+		return waitErr
+	}
 	if errors.Is(err, ErrArchived) {
 		if err = w.metadata.deleteArchived(ctx, w.root.prefix+file.Key, ""); err == nil {
 			err = upload()
@@ -89,7 +100,8 @@ func (w *writer) WriteRevocableMetadata(ctx context.Context, name string, conten
 }
 
 // uploadSinglePart publishes object through the upload in directory, and then removes that.
-func (w *writer) uploadSinglePart(ctx context.Context, directory string, object store.WholeObject) error {
+func (w *writer) uploadSinglePart(ctx context.Context, directory string, object store.WholeObject, wait func() error,
+) error {
 	upload, err := w.uploads.createUpload(
 		ctx,
 		directory,
@@ -98,19 +110,51 @@ func (w *writer) uploadSinglePart(ctx context.Context, directory string, object 
 	if err != nil {
 		return err
 	}
-	if err := w.publishSinglePart(ctx, upload, object.Content); err != nil {
+	if err := w.publishSinglePart(ctx, upload, object.Content, wait); err != nil {
 		return errors.Join(err, w.uploads.discardUpload(ctx, directory))
+	}
+	_, hasPartFile := w.root.client.(ImplicitUploader)
+	isInDirectory := strings.HasPrefix(object.Source.Key, joinName(store.MetadataDirectory, directory, ""))
+	if !hasPartFile && !isInDirectory { // The record is the directory's only file.
+		return w.metadata.deleteFile(ctx, joinName(directory, recordName))
 	}
 	return w.metadata.deleteDirectory(ctx, directory)
 }
 
-func (w *writer) publishSinglePart(ctx context.Context, upload Upload, content []byte) error {
+func (w *writer) publishSinglePart(ctx context.Context, upload Upload, content []byte, wait func() error) error {
 	part, err := w.root.client.PutOnlyPart(ctx, upload, HashContent(w.root.client, content))
+	if err := wait(); err != nil {
+		return err
+	}
 	if err = cmp.Or(w.fence.checkOpen(ctx), err); err != nil {
 		return err
 	}
 	_, err = w.root.client.CompleteUpload(ctx, upload, []StagedPart{part})
 	return err
+}
+
+func skipChange(context.Context) error { return nil }
+
+// PrepareFileDeletion implements store.MetadataPreparer.
+func (w *writer) PrepareFileDeletion(ctx context.Context, name string) (store.PreparedChange, error) {
+	resolved, err := w.metadata.resolveMetadata(name)
+	if err != nil {
+		return nil, err
+	}
+	file, err := w.root.client.StatObject(ctx, resolved)
+	if err != nil {
+		return skipChange, ignoreNotFound(err)
+	}
+	return func(ctx context.Context) error { return w.deleteFiles(ctx, pipeline.StreamSlice([]store.Object{file})) }, nil
+}
+
+// PrepareDirectoryDeletion implements store.MetadataPreparer.
+func (w *writer) PrepareDirectoryDeletion(ctx context.Context, name string) (store.PreparedChange, error) {
+	if hasFiles, err := w.metadata.hasFiles(ctx, name); !hasFiles {
+		return skipChange, err
+	}
+	files := w.root.streamObjects(ListRequest{Prefix: w.root.getMetadataPrefix() + name + "/"})
+	return func(ctx context.Context) error { return w.deleteFiles(ctx, files) }, nil
 }
 
 // DeleteMetadata implements store.MetadataWriter.
@@ -127,6 +171,10 @@ func (w *writer) DeleteMetadata(ctx context.Context, name string) error {
 	if statErr == nil {
 		files = pipeline.StreamSlice([]store.Object{file})
 	}
+	return w.deleteFiles(ctx, files)
+}
+
+func (w *writer) deleteFiles(ctx context.Context, files pipeline.Stream[store.Object]) error {
 	checkFence := concurrent.CacheResult(func() (struct{}, error) { return struct{}{}, w.fence.checkOpen(ctx) })
 	deleteFile := func(ctx context.Context, file store.Object) error {
 		_, err := checkFence()
