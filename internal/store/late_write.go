@@ -42,3 +42,10 @@ type ClaimTimeSetter interface {
 	// SetClaimTime states a time that precedes all writes of the job. It must precede the writer's first write.
 	SetClaimTime(claimTime time.Time)
 }
+
+// ServerChecker is implemented by a Store that may have to test its server before a writer first changes an object.
+type ServerChecker interface {
+	// StartServerCheck starts that test, if it is pending, so that it overlaps the opening of the writer. The writer
+	// reports its failure. The caller must call wait. FinishJob removes the test's files for jobID.
+	StartServerCheck(ctx context.Context, jobID string) (wait func())
+}

@@ -76,7 +76,7 @@ type Destination struct {
 	withdrawalMutex concurrent.IOMutex
 	// recordedMounts has a key for each recordedMount.
 	recordedMounts sync.Map
-	// listingSalts has a key for each list task that this gateway has prepared.
+	// listingSalts maps the salt of each list task to its *listingPreparation.
 	listingSalts sync.Map
 	// deniedReceiptBits holds the permission bits that this gateway has removed from the receipts.
 	deniedReceiptBits atomic.Uint32
@@ -184,6 +184,7 @@ func (d *Destination) HandleChunk(ctx context.Context, pieces ...[]byte) ([]byte
 		})
 	} else {
 		err = d.runRequest(ctx, opened.Token, func(ctx context.Context) error {
+			defer d.startServerCheck(ctx, opened.Token.GetPass())()
 			return d.writers.useWriter(ctx, func(writer store.Writer) error {
 				d.guardObjects(writer, opened.Objects, opened.MayReplace, opened.Token.GetPass().GetStartUnixNanos())
 				if err := d.applyChunkConditions(ctx, opened.Token.GetPass(), opened.Objects, opened.Conditions); err != nil {
@@ -198,6 +199,15 @@ func (d *Destination) HandleChunk(ctx context.Context, pieces ...[]byte) ([]byte
 		return nil, err
 	}
 	return d.sealReply(ctx, opened.ID, reply, err)
+}
+
+// startServerCheck lets the test of an S3-compatible server overlap the claim.
+func (d *Destination) startServerCheck(ctx context.Context, pass *wire.Pass) (wait func()) {
+	target, _ := d.config.GetStore() // The write reports an error.
+	if checker, isChecker := target.(store.ServerChecker); isChecker && !d.config.Assignment.GetSpec().GetDryRun() {
+		return checker.StartServerCheck(ctx, scope{d.config.JobID, pass.GetNumber()}.formatDataID())
+	}
+	return func() {}
 }
 
 func (d *Destination) putObjects(

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/singleflight"
@@ -37,6 +38,16 @@ func (c *serverCheck) requireSafeServer(ctx context.Context, jobID string) error
 		return struct{}{}, err
 	})
 	return err
+}
+
+// StartServerCheck implements store.ServerChecker.
+func (s *Store) StartServerCheck(ctx context.Context, jobID string) (wait func()) {
+	if !s.server.isPending.Load() {
+		return func() {}
+	}
+	var check sync.WaitGroup
+	check.Go(func() { _ = s.server.requireSafeServer(ctx, jobID) }) // After an error, it stays pending.
+	return check.Wait
 }
 
 func (c *serverCheck) probeServer(ctx context.Context, jobID string) error {
