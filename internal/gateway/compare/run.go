@@ -158,6 +158,12 @@ func Run(ctx context.Context, config Config) (final *wire.ListCheckpoint, err er
 	if config.knownMounts, err = config.recordMounts(ctx); err != nil {
 		return nil, err
 	}
+	if config.knownMounts == nil && config.options.IsConditional() && len(config.Checkpoint.GetLastKey()) == 0 {
+		var lookup sync.WaitGroup
+		defer lookup.Wait()
+		defer cancel()
+		lookup.Go(func() { _, _ = config.bucketCopies.isRootInCopy() }) // The first key waits for its result.
+	}
 	if err := config.checkResumedDirectories(ctx); err != nil {
 		return nil, err
 	}

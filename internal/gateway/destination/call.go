@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/dataplane/chunk"
 	"github.com/hopcopy/hopcopy/internal/gateway/compare"
@@ -90,13 +91,28 @@ func (d *Destination) executeCall(
 
 func (d *Destination) listInventory(ctx context.Context, target store.Store, request *wire.ListInventoryRequest,
 ) (*wire.ListInventoryResponse, error) {
-	if _, isPrepared := d.listingSalts.Load(request.GetSalt()); !isPrepared {
-		if err := d.prepareListing(ctx, target); err != nil {
-			return nil, err
-		}
-		d.listingSalts.Store(request.GetSalt(), nil)
+	if err := d.prepareListingOnce(ctx, target, request.GetSalt()); err != nil {
+		return nil, err
 	}
 	return d.getInventoryServer(target).ListInventory(ctx, request)
+}
+
+// A listingPreparation is shared by the calls of one list task, and by the gateway's own sample for it.
+type listingPreparation struct {
+	mutex  concurrent.IOMutex
+	isDone bool
+}
+
+func (d *Destination) prepareListingOnce(ctx context.Context, target store.Store, salt uint64) (err error) {
+	stored, _ := d.listingSalts.LoadOrStore(salt, &listingPreparation{})
+	preparation := stored.(*listingPreparation)
+	preparation.mutex.Lock()
+	defer preparation.mutex.Unlock()
+	if !preparation.isDone {
+		err = d.prepareListing(ctx, target)
+		preparation.isDone = err == nil
+	}
+	return err
 }
 
 func (d *Destination) splitKeys(ctx context.Context, target store.Store, request *wire.SplitKeysRequest,

@@ -321,13 +321,10 @@ func (c *destinationLocker) confirmClaim(
 	if isNew {
 		checks.Go(func() error { return c.revokeOrphanedWriters(checkCtx, target) })
 	}
-	if err := checks.Wait(); err != nil {
-		return err
-	}
-	// Only a claim that has won may fence above it, so that a concurrent claim that it fences finds its record.
 	ancestors := listAncestors(c.config.getLocation().GetUrl())
-	return pipeline.VisitIndexes(ctx, len(ancestors), len(ancestors),
-		func(ctx context.Context, i int) error { return c.revokeOrphanedAncestorWriters(ctx, ancestors[i]) })
+	err := pipeline.VisitIndexes(ctx, len(ancestors), len(ancestors),
+		func(ctx context.Context, i int) error { return c.revokeOrphanedAncestorWriters(ctx, ancestors[i], checks.Wait) })
+	return cmp.Or(checks.Wait(), err)
 }
 
 // replaceOwner compares and swaps wherever isReleased lets the jobs of several clusters replace one record.

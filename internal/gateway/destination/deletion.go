@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
@@ -22,12 +23,11 @@ func (d *Destination) requireObjects(ctx context.Context, target store.Store, ke
 	if d.policy.DeliversOnce {
 		return nil
 	}
-	for _, key := range keys {
-		if _, err := target.Stat(ctx, key); errors.Is(err, store.ErrNotFound) {
-			return describeLoss(key)
-		} else if err != nil {
-			return err
+	return pipeline.VisitIndexes(ctx, len(keys), len(keys), func(ctx context.Context, i int) error {
+		_, err := target.Stat(ctx, keys[i])
+		if errors.Is(err, store.ErrNotFound) {
+			return describeLoss(keys[i])
 		}
-	}
-	return nil
+		return err
+	})
 }

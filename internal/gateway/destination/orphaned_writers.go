@@ -23,13 +23,18 @@ func (c *destinationLocker) revokeOrphanedWriters(ctx context.Context, target st
 
 // revokeOrphanedAncestorWriters is revokeOrphanedWriters for the directory at url, which encloses the destination. It
 // spares the jobs of this cluster, whose coordinator admits only those that share no key.
-func (c *destinationLocker) revokeOrphanedAncestorWriters(ctx context.Context, url string) error {
+func (c *destinationLocker) revokeOrphanedAncestorWriters(ctx context.Context, url string, waitForClaim func() error,
+) error {
 	var scopeIDs []string
 	ancestor, err := c.config.OpenAncestor(ctx, url)
 	if err == nil {
 		defer ancestor.Close()
 		scopeIDs, err = listOpenScopes(ctx, ancestor,
 			slices.Concat([]string{c.config.JobID}, c.listEnclosingJobIDs(), c.config.Assignment.GetUnfinishedJobIds()))
+	}
+	// Only a claim that has won may fence above it, so that a concurrent claim that it fences finds its record.
+	if err := waitForClaim(); err != nil {
+		return err
 	}
 	if len(scopeIDs) > 0 {
 		var owner *receipt.Owner

@@ -189,17 +189,24 @@ func (p *writerProvider) disableClaims() {
 // A listing accepts nothing in an empty destination, whose claim waits for the first write, so that a refused job
 // does not create it.
 func (p *writerProvider) prepareListing(ctx context.Context, target store.Store) (*scopedWriter, error) {
-	owner, err := p.checkListingAccess(ctx, target)
-	if err != nil {
-		return nil, err
-	}
-	if p.config.Assignment.GetSpec().GetDryRun() {
-		return nil, p.checkNesting(ctx, target, false)
-	}
+	isDryRun := p.config.Assignment.GetSpec().GetDryRun()
 	// The source gateway's checks for an enclosing job, and for an alias of the source, rely on the claim.
 	needsClaim := !p.isWholeRoot() || len(p.config.Assignment.GetEnclosingJobs()) > 0 ||
 		identity.MayAliasSource(p.config.Assignment.GetSpec(), p.config.getLocation())
-	if owner == nil && !needsClaim && isDestinationEmpty(ctx, target) {
+	var listing sync.WaitGroup
+	var wasEmpty bool
+	isListed := !isDryRun && !needsClaim && !p.wasClaimed() // Otherwise an owner record is likely.
+	if isListed {
+		listing.Go(func() { wasEmpty = isDestinationEmpty(ctx, target) })
+	}
+	owner, err := p.checkListingAccess(ctx, target)
+	if listing.Wait(); err != nil {
+		return nil, err
+	}
+	if isDryRun {
+		return nil, p.checkNesting(ctx, target, false)
+	}
+	if owner == nil && !needsClaim && (wasEmpty || !isListed && isDestinationEmpty(ctx, target)) {
 		return nil, nil
 	}
 	return p.claimDestination(ctx, true)
