@@ -32,7 +32,7 @@ var (
 		"",
 		"VMs in the source, relay and two destination regions of TestChosenFleet: 24,24,24",
 	)
-	spreadFlag       = flag.Float64("spread", 1, "ratio of the highest to the lowest VM rate of a region in TestChosenFleet")
+	spreadFlag       = flag.Float64("spread", 1, "ratio of a region's highest to its lowest VM rate in TestChosenFleet")
 	lossFlag         = flag.Float64("lost", 0, "share of the gateways that fall silent in TestChosenFleet")
 	secondsFlag      = flag.Float64("seconds", 30, "duration of the copy of TestChosenFleet at its planned rate")
 	seedFlag         = flag.Uint64("fleet-seed", 1, "seed of the object sizes, VM rates and losses in TestChosenFleet")

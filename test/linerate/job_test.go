@@ -151,7 +151,8 @@ func computeDelay(request *membucket.Request, latency time.Duration) time.Durati
 	if request.Operation == membucket.OperationList {
 		latency = cmp.Or(*listLatencyFlag, latency)
 	}
-	return latency + units.ConvertSeconds(float64(request.Usage.BytesRead+request.Usage.BytesWritten)/requestBytesPerSecond)
+	size := request.Usage.BytesRead + request.Usage.BytesWritten
+	return latency + units.ConvertSeconds(float64(size)/requestBytesPerSecond)
 }
 
 func traceRequest(request *membucket.Request, submitTime, startTime time.Time, err error) {

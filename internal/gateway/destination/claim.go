@@ -322,8 +322,9 @@ func (c *destinationLocker) confirmClaim(
 		checks.Go(func() error { return c.revokeOrphanedWriters(checkCtx, target) })
 	}
 	ancestors := listAncestors(c.config.getLocation().GetUrl())
-	err := pipeline.VisitIndexes(ctx, len(ancestors), len(ancestors),
-		func(ctx context.Context, i int) error { return c.revokeOrphanedAncestorWriters(ctx, ancestors[i], checks.Wait) })
+	err := pipeline.VisitIndexes(ctx, len(ancestors), len(ancestors), func(ctx context.Context, i int) error {
+		return c.revokeOrphanedAncestorWriters(ctx, ancestors[i], checks.Wait)
+	})
 	return cmp.Or(checks.Wait(), err)
 }
 

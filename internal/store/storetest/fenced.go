@@ -1,6 +1,8 @@
 package storetest
 
 import (
+	"errors"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -34,6 +36,41 @@ func testFencedMetadata(t *testing.T, f fixture) {
 	requireContent("kept", "before")
 	_, err := f.store.ReadMetadata(ctx, "marker")
 	require.ErrorIs(t, err, store.ErrNotFound)
+}
+
+func testPreparedMetadata(t *testing.T, f fixture) {
+	ctx := t.Context()
+	preparer := store.GetPreparer(f.writer)
+	listNames := func() []string { return CollectItems(t, f.store.ListMetadata(ctx, "root")) }
+	prepareDeletions := func() []store.PreparedChange {
+		for _, name := range []string{"root/directory/file", "root/file"} {
+			require.NoError(t, f.writer.WriteMetadata(ctx, name, nil))
+		}
+		deleteDirectory, err := preparer.PrepareDirectoryDeletion(ctx, "root/directory")
+		require.NoError(t, err)
+		deleteFile, err := preparer.PrepareFileDeletion(ctx, "root/file")
+		require.NoError(t, err)
+		require.Len(t, listNames(), 2)
+		return []store.PreparedChange{deleteDirectory, deleteFile}
+	}
+	for _, deletion := range prepareDeletions() {
+		require.NoError(t, deletion(ctx))
+	}
+	errWait := errors.New("an earlier write has failed")
+	require.ErrorIs(
+		t,
+		preparer.WriteRevocableAfter(ctx, "root/marker", []byte("a"), func() error { return errWait }),
+		errWait,
+	)
+	require.Empty(t, listNames())
+
+	deletions := prepareDeletions()
+	fenceWriter := sync.OnceValue(func() error { return f.store.FenceWriter(ctx, JobID, firstGatewayID) })
+	require.ErrorIs(t, preparer.WriteRevocableAfter(ctx, "root/marker", []byte("b"), fenceWriter), store.ErrFenced)
+	for _, deletion := range deletions {
+		require.ErrorIs(t, deletion(ctx), store.ErrFenced)
+	}
+	require.Equal(t, []string{"root/directory/file", "root/file"}, listNames())
 }
 
 func testDeleteObject(t *testing.T, f fixture) {

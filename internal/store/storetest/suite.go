@@ -85,6 +85,7 @@ func RunSuite(t *testing.T, config Config) {
 		{"AbortDiscardsParts", testAbortUpload, false},
 		{"FencedWriterPublishesNothing", testFenceWriter, false},
 		{"FencedWriterChangesNoMetadata", testFencedMetadata, false},
+		{"PreparedChangesFollowTheFence", testPreparedMetadata, false},
 		{"OnlyTheGivenVersionIsDeleted", testDeleteObject, true},
 		{"FinishedJobAdmitsNoWriter", testFinishJob, false},
 		{"MetadataIsStoredApartFromObjects", testMetadata, false},
