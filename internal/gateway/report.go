@@ -4,11 +4,15 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/hopcopy/hopcopy/internal/dataplane/codec"
 	"github.com/hopcopy/hopcopy/internal/dataplane/overlay"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
+
+// minReportedLatency is the store latency from which a job's sequential requests take half a second.
+const minReportedLatency = 12 * time.Millisecond
 
 // buildReport returns the gateway's full state for the leader.
 func (g *gateway) buildReport() *wire.Report {
@@ -59,6 +63,9 @@ func (g *gateway) buildState() *wire.Report {
 	}
 	if g.roles != nil {
 		report.FailedRequestCount = g.roles.stores.failedRequestCount.Load()
+		if latency := time.Duration(g.roles.stores.minLatencyNanos.Load()); latency >= minReportedLatency {
+			report.StoreLatencyMillis = uint32(latency.Milliseconds())
+		}
 	}
 	regions := slices.AppendSeq(slices.Collect(maps.Keys(spend.Links)), maps.Keys(stats.Links))
 	slices.Sort(regions)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
@@ -37,6 +38,8 @@ type storeOpener struct {
 	warnings   *warningList
 
 	failedRequestCount atomic.Int64
+	// minLatencyNanos is zero before the first request to a destination bucket.
+	minLatencyNanos atomic.Int64
 
 	mutex  sync.Mutex
 	opened []io.Closer
@@ -205,6 +208,9 @@ func (o *storeOpener) buildStoreOptions(location *hopcopyv1.Location) store.Opti
 		}
 	}
 	options.RecordFailure = func() { o.failedRequestCount.Add(1) }
+	if options.IsDestination {
+		options.RecordLatency = o.recordLatency
+	}
 	options.Admit = func(ctx context.Context, usage store.Usage) error { return o.admitStoreUsage(ctx, usage) }
 	if location == spec.GetSource() && spec.GetSelection().RestoresArchives() {
 		options.RestoringJobID, options.HoldFee = o.config.Launch.GetJobId(), o.meter.HoldForRequest
@@ -216,6 +222,13 @@ func (o *storeOpener) buildStoreOptions(location *hopcopyv1.Location) store.Opti
 		}
 	}
 	return o.applyInternetAccess(options, location.GetInternetAccess())
+}
+
+// recordLatency may lose one of two concurrent samples, which a later one replaces.
+func (o *storeOpener) recordLatency(latency time.Duration) {
+	if least := o.minLatencyNanos.Load(); least == 0 || int64(latency) < least {
+		o.minLatencyNanos.CompareAndSwap(least, int64(latency))
+	}
 }
 
 // admitStoreUsage pays for store requests before they are made.

@@ -250,6 +250,8 @@ type Options struct {
 	Admit AdmitFunc
 	// RecordFailure, if set, follows each attempt of a bucket request that fails and may be retried. It must not block.
 	RecordFailure func()
+	// RecordLatency, if set, receives the duration of each successful bucket request. It must not block.
+	RecordLatency func(time.Duration)
 	// PayForListing, if set, reserves maxSize before a bucket requests a page, and may block. The bucket then calls
 	// settle once, with the estimated size of what it has received.
 	PayForListing func(ctx context.Context, maxSize units.Bytes) (settle func(size units.Bytes), _ error)

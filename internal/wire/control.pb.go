@@ -3447,7 +3447,9 @@ type Report struct {
 	RequestSpent int64         `protobuf:"varint,9,opt,name=request_spent,json=requestSpent,proto3" json:"request_spent,omitempty"`
 	// The attempts of bucket requests that have failed with a transient error.
 	FailedRequestCount int64 `protobuf:"varint,740,opt,name=failed_request_count,json=failedRequestCount,proto3" json:"failed_request_count,omitempty"`
-	BufferedBytes      int64 `protobuf:"varint,10,opt,name=buffered_bytes,json=bufferedBytes,proto3" json:"buffered_bytes,omitempty"`
+	// The duration of the fastest request to a destination bucket, or zero if that was negligible. Not cumulative.
+	StoreLatencyMillis uint32 `protobuf:"varint,741,opt,name=store_latency_millis,json=storeLatencyMillis,proto3" json:"store_latency_millis,omitempty"`
+	BufferedBytes      int64  `protobuf:"varint,10,opt,name=buffered_bytes,json=bufferedBytes,proto3" json:"buffered_bytes,omitempty"`
 	// A source gateway asks for segments until the payload_bytes, or the count, of all
 	// segment tasks that it has ever been given reaches one of these limits.
 	SegmentBytesLimit int64         `protobuf:"varint,11,opt,name=segment_bytes_limit,json=segmentBytesLimit,proto3" json:"segment_bytes_limit,omitempty"`
@@ -3598,6 +3600,13 @@ func (x *Report) GetRequestSpent() int64 {
 func (x *Report) GetFailedRequestCount() int64 {
 	if x != nil {
 		return x.FailedRequestCount
+	}
+	return 0
+}
+
+func (x *Report) GetStoreLatencyMillis() uint32 {
+	if x != nil {
+		return x.StoreLatencyMillis
 	}
 	return 0
 }
@@ -4477,7 +4486,7 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x0ehas_freed_name\x18\x83\x03 \x01(\bR\fhasFreedName\x12,\n" +
 	"\x11recounted_objects\x18\xf3\x02 \x01(\x03R\x10recountedObjects\x12-\n" +
 	"\x04scan\x18\x90\x03 \x01(\v2\x18.hopcopy.v1.ScanProgressR\x04scan\x121\n" +
-	"\x06verify\x18\x91\x03 \x01(\v2\x18.hopcopy.v1.VerifyResultR\x06verifyJ\x04\b]\x10^\"\xda\f\n" +
+	"\x06verify\x18\x91\x03 \x01(\v2\x18.hopcopy.v1.VerifyResultR\x06verifyJ\x04\b]\x10^\"\x8d\r\n" +
 	"\x06Report\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x05R\x03pid\x12'\n" +
@@ -4488,7 +4497,8 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x05links\x18\a \x03(\v2\x16.hopcopy.v1.LinkReportR\x05links\x12#\n" +
 	"\rrequest_count\x18\b \x01(\x03R\frequestCount\x12#\n" +
 	"\rrequest_spent\x18\t \x01(\x03R\frequestSpent\x121\n" +
-	"\x14failed_request_count\x18\xe4\x05 \x01(\x03R\x12failedRequestCount\x12%\n" +
+	"\x14failed_request_count\x18\xe4\x05 \x01(\x03R\x12failedRequestCount\x121\n" +
+	"\x14store_latency_millis\x18\xe5\x05 \x01(\rR\x12storeLatencyMillis\x12%\n" +
 	"\x0ebuffered_bytes\x18\n" +
 	" \x01(\x03R\rbufferedBytes\x12.\n" +
 	"\x13segment_bytes_limit\x18\v \x01(\x03R\x11segmentBytesLimit\x12.\n" +

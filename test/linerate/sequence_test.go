@@ -18,11 +18,13 @@ var oneObjectScenario = scenario{
 }
 
 // journal/request-sequence.md lists the requests.
-func TestJobMakesFewRequestsInSequence(t *testing.T) {
+func TestSequentialRequestsAreFewAndQuoted(t *testing.T) {
 	for isForDirectory, maxCount := range map[bool]int{false: 68, true: 98} {
 		s := oneObjectScenario
 		s.isForDirectory = isForDirectory
-		require.LessOrEqual(t, int(runScenario(t, s).duration/s.storeLatency), maxCount)
+		measured := runScenario(t, s)
+		require.LessOrEqual(t, int(measured.duration/s.storeLatency), maxCount)
+		require.InEpsilon(t, measured.duration, measured.quotedDuration, 0.2)
 	}
 }
 

@@ -30,6 +30,7 @@ func describeJob(j *job) replan.Job {
 		TotalPayload:        content.NeededBytes,
 		TotalObjects:        countListedObjects(j),
 		ListedKeysPerSecond: j.record.ListedKeysPerSecond,
+		StoreLatency:        j.fleet.FindMaxStoreLatency(),
 		SegmentBytes:        j.dispatcher.Queue.MaxPayloadBytes,
 		IsAdmitted:          j.record.IsAdmitted,
 		PacketOverhead:      cmp.Or(j.cluster.config.PacketOverhead, j.cluster.config.Profile.PacketOverhead()),

@@ -75,6 +75,8 @@ type Request struct {
 	TotalObjects int64
 	// ListedKeysPerSecond is the rate of the job's own listing, or zero if it is not known.
 	ListedKeysPerSecond float64
+	// StoreLatency is the duration of a request to the slowest destination bucket, or zero if it is not known.
+	StoreLatency time.Duration
 	// TotalPayload is the size of the whole source, over which a floor is averaged. Zero means the size of Demands.
 	TotalPayload units.Bytes
 	// IsAdmitted marks a replan, which needs no reserve for retries and is not refused for missing the floor.

@@ -16,6 +16,9 @@ const (
 	faultFreeTime  = 30 * time.Minute
 	// The expected maximum of two uncertain durations is approximated by their norm with maximumExponent.
 	maximumExponent = 16
+	// An admitted job makes about this many store requests in sequence, whatever its size. A job for some directories
+	// also shares the root. See journal/request-sequence.md.
+	sequentialRequestCount, sequentialRangeRequestCount = 46, 66
 )
 
 // A timeModel converts between the rates of plans and the durations, floor and deadline of a job. It solves nothing.
@@ -94,7 +97,16 @@ func (m *timeModel) computeDurationSeconds(plan *solver.Plan) float64 {
 	if m.IsAdmitted {
 		return seconds
 	}
-	return m.Elapsed.Seconds() + seconds + m.estimateDelaySeconds(plan)
+	return m.Elapsed.Seconds() + seconds + m.estimateRequestTime().Seconds() + m.estimateDelaySeconds(plan)
+}
+
+// estimateRequestTime returns what the sequential requests take beyond the estimate of the final check, which has most of them.
+func (m *timeModel) estimateRequestTime() time.Duration {
+	requestTime := sequentialRequestCount * m.StoreLatency
+	if len(m.Spec.GetSelection().GetDirectories()) > 0 {
+		requestTime = sequentialRangeRequestCount * m.StoreLatency
+	}
+	return max(requestTime-m.EstimateCheckTime(), 0)
 }
 
 // estimateDelaySeconds returns what faults and the ramp of cold stores are expected to add to a new job's

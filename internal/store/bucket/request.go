@@ -51,6 +51,7 @@ type Requester struct {
 
 	admit                                  store.AdmitFunc
 	recordFailure                          func()
+	recordLatency                          func(time.Duration)
 	payForListing                          func(context.Context, units.Bytes) (func(units.Bytes), error)
 	maxPageBytes                           units.Bytes
 	throttle                               *throttle.Throttle
@@ -141,7 +142,7 @@ type attempt struct {
 
 func newRequester(options store.Options) *Requester {
 	r := &Requester{admit: options.Admit, throttle: throttle.New(), settings: options.Settings, fees: options.Fees}
-	r.retryTimeout, r.recordFailure = outageTimeout, options.RecordFailure
+	r.retryTimeout, r.recordFailure, r.recordLatency = outageTimeout, options.RecordFailure, options.RecordLatency
 	r.readHedges.stalls, r.listingHedges.stalls, r.writeHedges.stalls = &r.stalls, &r.stalls, &r.stalls
 	r.isKeyBilled.Store(options.Fees.Key > 0)
 	r.validator.isSource = options.IsSource
@@ -252,8 +253,12 @@ func (r *Requester) runAttempt(
 	current.ctx, current.watchdog.cancel = context.WithCancelCause(context.WithValue(ctx, attemptKey{}, current))
 	defer current.watchdog.cancel(nil)
 	err = passGate(ctx, func() error {
+		startTime := time.Now()
 		if err := send(current.ctx); err != nil {
 			return r.describeFailure(current, err)
+		}
+		if r.recordLatency != nil {
+			r.recordLatency(time.Since(startTime))
 		}
 		return nil
 	})

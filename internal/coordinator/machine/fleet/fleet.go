@@ -132,6 +132,14 @@ func (f *Fleet) AverageMeasuredCores() map[string]float64 {
 	return means
 }
 
+// FindMaxStoreLatency returns the highest latency of a destination bucket that a gateway has reported, or zero.
+func (f *Fleet) FindMaxStoreLatency() (latency time.Duration) {
+	for _, g := range f.gateways {
+		latency = max(latency, time.Duration(g.Record.Counters.GetStoreLatencyMillis())*time.Millisecond)
+	}
+	return latency
+}
+
 // FindActive returns the oldest active gateway of region, or nil.
 func (f *Fleet) FindActive(region string) *Gateway {
 	for _, g := range f.gateways {
