@@ -86,7 +86,7 @@ func (f *finisher) buildFileStep(isAffected bool) *scan.Step {
 			if names = others; isAffected {
 				names = affected
 			}
-			return names, nil
+			return f.getPassTotals().BuildFileSpace(names), nil
 		},
 		Scan: func(ctx context.Context, slice *scan.Slice) error {
 			maxCount := f.task.GetTotal().GetObjects() - f.state.FileReceiptCount

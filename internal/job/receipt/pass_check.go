@@ -82,6 +82,29 @@ func (t *Table) ListAffectedFiles(jobID string) (affected, others scan.Names) {
 	return affected, others
 }
 
+// smallFileConcurrency reads of small files take half the memory of checkConcurrency reads of full ones.
+const smallFileConcurrency = checkConcurrency * smallFileFactor / 2
+
+// hasSmallFiles reports whether names are only the pass's files, with few receipts on average, as those of large objects.
+func (p PassTotals) hasSmallFiles(names scan.Names) bool {
+	return int64(len(names)) <= p.FileCount && p.ObjectCount <= p.FileCount*recordfile.MaxRecords/smallFileFactor
+}
+
+// BuildFileSpace returns the Space of the step that calls CheckFiles with names.
+func (p PassTotals) BuildFileSpace(names scan.Names) scan.Space {
+	if p.hasSmallFiles(names) {
+		return smallFileNames{names}
+	}
+	return names
+}
+
+// smallFileNames keeps a few thousand files in one task, which reads them sooner than other tasks could start.
+type smallFileNames struct{ scan.Names }
+
+func (n smallFileNames) FindLimit(ctx context.Context, keys store.KeyRange, keyCount int64) (string, error) {
+	return n.Names.FindLimit(ctx, keys, smallFileFactor*keyCount)
+}
+
 // CheckFiles reads the files of names in slice, until it has counted maxReceiptCount receipts. It decodes only the files
 // of the pass. It deletes corrupt files: comparison treats them as absent, so a pass replaces their receipts.
 func (p PassTotals) CheckFiles(
@@ -99,9 +122,8 @@ func (p PassTotals) CheckFiles(
 		return checkedFile{name, counts}, err
 	}
 	concurrency := checkConcurrency
-	// A large fleet writes many small files.
-	if int64(len(names)) <= p.FileCount && p.ObjectCount <= p.FileCount*recordfile.MaxRecords/smallFileFactor {
-		concurrency *= smallFileFactor / 2
+	if p.hasSmallFiles(names) {
+		concurrency = smallFileConcurrency
 	}
 	files := pipeline.Map(pipeline.StreamSlice(names.SelectRange(slice.Keys)), concurrency, check)
 	for file, err := range files.Iterate(ctx) {
