@@ -89,6 +89,7 @@ func (c *destinationLocker) checkOtherRootFilter(ctx context.Context, root store
 	if len(c.config.getLocation().GetRules()) > 0 {
 		return nil
 	}
+	// A job deletes its owner record after it has written its marker, so this order misses no job that ends meanwhile.
 	owner, ownerErr := receipt.ReadOwner(ctx, root)
 	history, err := receipt.ReadJobHistory(ctx, root)
 	if err = errors.Join(err, ownerErr); errors.Is(err, store.ErrOutage) {

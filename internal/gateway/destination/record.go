@@ -168,18 +168,24 @@ func (f *finisher) recordCompletion(ctx context.Context) error {
 		}
 	}
 	delivery := receipt.Delivery{Origin: origin, StartTime: f.owner.ClaimTime, EndTime: time.Now().UTC()}
+	// The search changes table, so these precede it.
+	recordWriter, fileCounts := table.NewRecordWriter(origin.JobID), f.countReceiptFiles(table)
 	var search, release, writes errgroup.Group
+	defer func() { _, _ = search.Wait(), release.Wait() }() // deleteClaim repeats a failed preparation.
 	search.Go(func() error { return table.FindRetiredRanges(ctx) })
 	if !f.task.GetKeepsClaim() {
 		release.Go(func() error { return f.prepareRelease(ctx) })
 	}
-	// A failed preparation is repeated after the marker.
-	defer func() { _, _ = search.Wait(), release.Wait() }()
-	if err := table.NewRecordWriter(origin.JobID).SummarizeFiles(ctx, f.state.Record, &delivery); err != nil {
+	if err := recordWriter.SummarizeFiles(ctx, f.state.Record, &delivery); err != nil {
 		return err
 	}
 	writes.Go(func() error { return f.writeSummary(ctx, &delivery) })
-	updateTable := func() {
+	if f.state.Compaction != nil {
+		if err := writes.Wait(); err != nil {
+			return err
+		}
+	}
+	writes.Go(func() error {
 		err := search.Wait()
 		if err == nil {
 			err = f.finishCompaction(ctx, table)
@@ -187,16 +193,11 @@ func (f *finisher) recordCompletion(ctx context.Context) error {
 		if err != nil {
 			f.warnOfCompactionFailure(err)
 		}
-	}
-	if f.state.Compaction == nil { // Only the index is left, which changes none of the marker's file counts.
-		writes.Go(func() error {
-			updateTable()
-			return nil
-		})
-	} else if err := writes.Wait(); err != nil {
-		return err
-	} else {
-		updateTable()
+		return nil
+	})
+	if f.state.Compaction != nil { // The marker counts the files that the merge has left.
+		_ = writes.Wait() // The summary has been written.
+		fileCounts = f.countReceiptFiles(table)
 	}
 	f.completion = &receipt.Marker{
 		Origin: origin, Pass: f.pass.GetNumber(),
@@ -204,13 +205,18 @@ func (f *finisher) recordCompletion(ctx context.Context) error {
 		IsPartial: origin.SelectionID != "" || !f.writers.isWholeRoot() || f.task.GetHasOmissions() ||
 			f.config.Assignment.GetSpec().GetSelection().GetCompleteOnly(),
 		DeliversOnce: f.policy.DeliversOnce, DeliveryDigest: delivery.Digest, Unfinished: unfinished,
-	}
-	if f.completion.ReceiptFileCounts = table.CountJobFiles(origin.JobID); f.writers.isWholeRoot() {
-		f.completion.ReceiptFileCounts = table.CountFiles()
+		ReceiptFileCounts: fileCounts,
 	}
 	// The marker is staged during those writes, and appears after them.
 	err = receipt.WriteCompletion(ctx, f.writer.Writer, *f.completion, writes.Wait)
 	return cmp.Or(writes.Wait(), err)
+}
+
+func (f *finisher) countReceiptFiles(table *receipt.Table) map[string]int {
+	if f.writers.isWholeRoot() {
+		return table.CountFiles()
+	}
+	return table.CountJobFiles(f.config.JobID)
 }
 
 func (f *finisher) writeSummary(ctx context.Context, delivery *receipt.Delivery) error {
