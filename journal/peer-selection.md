@@ -76,6 +76,9 @@ each move a tenth of the bytes, 2.3 MB/s, and use about 3% of a core. A third of
 event, as in [a slow local cluster](low-rate-cpu.md). The rest is spread over two 50 ms tickers, heartbeats, reports and control frames.
 The goal needs about 1.5%, and so timers that run only when they are due.
 
+On an idle 32-core VM, once each, `69726324` took 16.8 CPU-s per GB, 152 descriptors and 406 MiB with 8 hosts per region, and 37.1, 259 and 234 with 80.
+That is 2.2, 1.7 and 0.6 times. The steady rates were 8.4 and 5.8 Gbps, and both copies were right.
+
 In virtual time, one source VM fills 20 relays and 20 destination VMs to 98%. One with 30 had reached 52%, until its buffer held a part per target.
 30 VMs that send to one per destination get 90%, and 30 through one relay 94%.
 

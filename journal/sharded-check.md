@@ -71,6 +71,9 @@ A trace of the 24 M run shows 0.4 s for the first split, 2.5 s with all gateways
 0.5 s to release the destination and report that. Only the second part grows with the keys. The goal of six times is met only in
 the simulator, for 200 M keys.
 
+With two cores per gateway on an idle 32-core VM, alternately and twice: 48 M objects took 20.8 and 20.1 s on one gateway, and 3.6 and 3.7 s on eight, which is 5.6 times.
+`verify` of 8 M took 43.4 and 40.2 s against 7.8 and 7.3, which is 5.5 times.
+
 ## Still serial
 
 - Each gateway lists the names of all receipt files, twice.

@@ -57,8 +57,8 @@ with bisection, so a gateway runs up to eight tasks per core. A listing that is 
 
 | Goal | Result |
 |---|---|
-| Eight gateways list a bucket 6 times as fast as one | **Missed: 3.3 times**, although the simulation meets it. See below |
-| An unchanged rerun in a quarter of the time of `b480bf6a` | **Missed: 0.43.** See below |
+| Eight gateways list a bucket 6 times as fast as one | **Missed: 2.3 to 2.6 times** for 27 M keys with two cores each, although the simulation meets it. See below |
+| An unchanged rerun in a quarter of the time of `b480bf6a` | **Missed: 0.31** for 80 M objects. See below |
 | A loss repeats at most 10 s of one shard | Met in the simulation, for a gateway and for the leader |
 | 1% of 6 billion keys in 75 minutes | `TestWeeklyRun -weekly-keys 6000000000`, once: admitted after 1,197 s on 400 VMs, and copied after 3,185 s. It was stopped during the final check, so the total is unknown. The heap, with the simulator's, peaks at 1.2 GB, a commit at 537 kB, and the job's records at 87 MB, which a new leader restores in 13 s on a loaded host |
 | A billion objects on real processes | Not run. The largest job had 50 M |
@@ -80,7 +80,27 @@ established: the server, the destination's gateways and the coordinator shared t
 | `b480bf6a` | 72.7 s | 44.2, 45.8, 46.0 s | 20.7, 21.1, 21.2 s | 211, 222, 224 | 379; 89 MiB |
 | With both shardings | 43.6 s | 19.5, 17.4, 24.1 s | 13.3, 12.0, 16.9 s | 414, 377, 521 | 570; 98 MiB |
 
-The rerun takes 1.9 times the CPU time, which alone is 13 s of 32 cores. The cause has not been profiled.
+The rerun takes 1.9 times the CPU time, which alone is 13 s of 32 cores.
+
+### On an idle machine
+
+All on one 32-core AMD EPYC VM with nothing else running, alternately.
+
+| Run | Each time, s | Against | Ratio |
+|---|---|---|---|
+| First copy of 80 M synthetic objects | 83, 82, 82 | `b480bf6a`: 109, 109, 107 | 0.75 |
+| Its unchanged rerun | 22.6, 24.0, 22.8 | `b480bf6a`: 75.0, 73.6, 76.8 | 0.31 |
+| The rerun's listing; its finish | 14.3, 15.6, 14.7; 8.3, 8.4, 8.1 | `b480bf6a`: 34.9, 32.2, 35.4; 40.2, 41.4, 41.4 | 0.42; 0.20 |
+| `bench/scale -objects 27010000 -gateway-cores 2 list`, eight gateways | 42.7, 38.8, 36.6 | One gateway: 100.3, 97.6, 95.7 | 2.3 to 2.6 times as fast |
+
+**The rerun is limited by the CPU, and its profile is flat.** The listing takes 3.4 µs per key over all processes: 18% to read receipts, 12% to write segments,
+11% for the synthetic store's two listings, 14% for the collector, and 9% in system calls. A quarter of the old time needs a fifth less of all of it. Nothing was changed,
+because a bucket's keys cost twice that in parsing alone.
+
+**The bucket's listing is limited by round trips.** Eight gateways list only 1.5 M keys in their first 13 to 16 s, and then 1.35 M a second, against 0.43 M for one gateway.
+A task must list 65,536 keys before it searches for split points, and the shards that follow have about 100,000 keys. By arithmetic, 128 such tasks at 150 ms a page run
+only 1.6 ranges each, so they end before their read-ahead has grown; this was not traced. The guess that the earlier runs had starved the server was wrong: it had 16 idle cores here.
+At these rates the main job's 90 M keys take about 80 s of 2.8 h, so the listing was left as it is.
 
 ## Memory
 
