@@ -78,7 +78,7 @@ Seconds in virtual time at 50 ms, each row with those above it:
 | Further measurement | Before | After |
 |---|---|---|
 | One object, in a job for a directory | 5.82 | 4.77 |
-| From the last object to `done`: 64 gateways, 31,000 objects in 495 receipt files, listings of 150 ms | 5.5 | 3.1 |
+| From the last object to `done`: 64 gateways, 31,000 objects in 495 receipt files, listings of 150 ms | 5.5 | 3.2 |
 | Real processes at 50 ms, alternately, on two cores of a busy AMD EPYC guest | 4.63, 4.55, 4.68 | 3.55, 3.49, 3.52 |
 | The same at 200 ms | 17.40, 17.44, 17.37 | 13.22, 13.15, 13.19 |
 
