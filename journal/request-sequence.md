@@ -88,6 +88,9 @@ The check no longer divides up to 5,800 small receipt files among tasks, where i
 **The 21 s were not reproduced.** With 252 gateways in virtual time, the old finish took 5.2 s. With the threshold lowered so that its 320 files were divided, it took 6.4 s, because each task opened a writer and listed the receipts.
 By the rule for segment sizes, the real job had about 1,000 files, so that is one cause. The others may be the one core of each gateway, and the benchmark's index, which one machine serves.
 
+**These requests do not explain the [watch's](watch.md) late runs.** A run arrives with its sentinel, which precedes the finish and follows about 55 requests. In `bench/week` those take 0.55 s of a bound of 6 s, and in directories less.
+A shorter week on two cores lacked CPU time, so its latencies say nothing. The plans of its two latest runs had 13 and 16 VMs, and other jobs then waited for the quota.
+
 ### What stays sequential
 
 | Requests | Before | Now | Least | Why |
