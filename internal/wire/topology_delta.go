@@ -17,15 +17,22 @@ func getTopologyFields() protoreflect.FieldDescriptors {
 // The result shares memory with x.
 func (x *Topology) ComputeDelta(base *Topology) *TopologyDelta {
 	delta := &TopologyDelta{BaseEpoch: base.Epoch, Values: &Topology{}}
+	basePeers := base.Peers
 	for _, peer := range x.Peers {
-		if previous := base.FindPeer(peer.Id); previous != peer && !proto.Equal(previous, peer) {
+		for len(basePeers) > 0 && basePeers[0] != peer && basePeers[0].Id < peer.Id {
+			delta.RemovedPeerIds = append(delta.RemovedPeerIds, basePeers[0].Id)
+			basePeers = basePeers[1:]
+		}
+		var previous *Peer
+		if len(basePeers) > 0 && basePeers[0].Id == peer.Id {
+			previous, basePeers = basePeers[0], basePeers[1:]
+		}
+		if previous != peer && !proto.Equal(previous, peer) {
 			delta.Values.Peers = append(delta.Values.Peers, peer)
 		}
 	}
-	for _, peer := range base.Peers {
-		if x.FindPeer(peer.Id) == nil {
-			delta.RemovedPeerIds = append(delta.RemovedPeerIds, peer.Id)
-		}
+	for _, peer := range basePeers {
+		delta.RemovedPeerIds = append(delta.RemovedPeerIds, peer.Id)
 	}
 	fencedCount := len(base.FencedGatewayIds)
 	isAppended := slices.Equal(base.FencedGatewayIds, x.FencedGatewayIds[:min(fencedCount, len(x.FencedGatewayIds))])
@@ -34,14 +41,31 @@ func (x *Topology) ComputeDelta(base *Topology) *TopologyDelta {
 	}
 	for index := range getTopologyFields().Len() {
 		field := getTopologyFields().Get(index)
-		if field.Name() == "peers" || field.Name() == "fenced_gateway_ids" && isAppended ||
-			x.ProtoReflect().Get(field).Equal(base.ProtoReflect().Get(field)) {
+		if field.Name() == "peers" || field.Name() == "fenced_gateway_ids" && isAppended || isFieldEqual(x, base, field) {
 			continue
 		}
 		delta.ReplacedFields = append(delta.ReplacedFields, int32(field.Number()))
 		copyField(delta.Values, x, field)
 	}
 	return delta
+}
+
+// isFieldEqual compares the long lists without reflection, and does not read the elements that a and b share.
+func isFieldEqual(a, b *Topology, field protoreflect.FieldDescriptor) bool {
+	switch field.Name() {
+	case "links":
+		return AreMessagesEqual(a.Links, b.Links)
+	case "routes":
+		return AreMessagesEqual(a.Routes, b.Routes)
+	case "message_paths":
+		return AreMessagesEqual(a.MessagePaths, b.MessagePaths)
+	}
+	return a.ProtoReflect().Get(field).Equal(b.ProtoReflect().Get(field))
+}
+
+// AreMessagesEqual reports whether a and b hold equal messages in the same order.
+func AreMessagesEqual[M proto.Message](a, b []M) bool {
+	return slices.EqualFunc(a, b, func(x, y M) bool { return proto.Equal(x, y) })
 }
 
 func copyField(target, source *Topology, field protoreflect.FieldDescriptor) {

@@ -206,7 +206,7 @@ func (g *Gateway) applyDirective(directive *wire.Directive) {
 	if directive.Topology != nil {
 		g.Topology = directive.Topology
 		g.view = newTopologyView(g.s, g.Topology)
-		g.view.resolveProbes(g.s.Provider, g.Region.Name)
+		g.view.resolveProbes(g.Region.Name)
 		g.Counters.TopologyEpoch = g.Topology.Epoch
 	}
 	previous := g.Counters.Grant

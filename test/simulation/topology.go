@@ -31,8 +31,8 @@ type tree struct {
 type topologyView struct {
 	*wire.Topology
 	network *Network
-	// receivers holds, by region, the peers that get new chunks and calls.
-	receivers map[string][]*Gateway
+	// peers holds all peers by region, and receivers those that get new chunks and calls.
+	peers, receivers map[string][]*Gateway
 	// probes is indexed like Links.
 	probes []hop
 	// messagePaths is keyed by the last region.
@@ -43,11 +43,16 @@ type topologyView struct {
 
 func newTopologyView(s *Simulator, topology *wire.Topology) *topologyView {
 	v := &topologyView{
-		Topology: topology, network: s.Network, receivers: map[string][]*Gateway{},
+		Topology: topology, network: s.Network, peers: map[string][]*Gateway{}, receivers: map[string][]*Gateway{},
 		messagePaths: map[string][]hop{topology.SourceRegion: nil}, treesByMask: map[uint32][]*tree{},
 	}
 	for _, peer := range topology.Peers {
-		if g := s.Provider.gatewaysByID[peer.Id]; g != nil && !peer.Draining && !peer.Suspected {
+		g := s.Provider.gatewaysByID[peer.Id]
+		if g == nil {
+			continue
+		}
+		v.peers[peer.Region] = append(v.peers[peer.Region], g)
+		if !peer.Draining && !peer.Suspected {
 			v.receivers[peer.Region] = append(v.receivers[peer.Region], g)
 		}
 	}
@@ -93,15 +98,9 @@ func (g *Gateway) getSlots(peer *Gateway) wire.SlotMask {
 }
 
 // resolveProbes sets probes for a gateway in region. Draining and suspected peers answer handshakes too.
-func (v *topologyView) resolveProbes(provider *Provider, region string) {
+func (v *topologyView) resolveProbes(region string) {
 	for _, outgoing := range v.Links {
-		probe := hop{link: v.network.getLink(region, outgoing.Region)}
-		for _, peer := range v.Peers {
-			if g := provider.gatewaysByID[peer.Id]; g != nil && peer.Region == outgoing.Region {
-				probe.peers = append(probe.peers, g)
-			}
-		}
-		v.probes = append(v.probes, probe)
+		v.probes = append(v.probes, hop{v.network.getLink(region, outgoing.Region), v.peers[outgoing.Region]})
 	}
 }
 

@@ -68,7 +68,7 @@ func (p *Publisher) UpdateOverlay(
 	if startsPeriod || p.isDue(now, plan, gateways) {
 		*p = Publisher{
 			lastUpdate: now, periodStart: p.periodStart, plan: plan, peerChanges: gateways.PeerChanges(),
-			cuts: links.ListCuts(),
+			cuts: links.ListCuts(), overlay: p.overlay,
 		}
 		p.overlay = buildOverlay(startsPeriod)
 	}

@@ -4,6 +4,8 @@ package topology
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/estimator"
@@ -30,6 +32,8 @@ type Input struct {
 	Spec      *hopcopyv1.JobSpec
 	// Plan has no routes before a job has one.
 	Plan *replan.Plan
+	// Previous is the overlay in force. The new one shares its unchanged messages, so a delta need not compare them.
+	Previous Overlay
 	// Peers is sorted by ID, and has the slots of PlaceMembers.
 	Peers     []*wire.Peer
 	IsListing bool
@@ -58,6 +62,7 @@ type Overlay struct {
 
 	regions        []string
 	byGatewayID    map[string]*wire.Topology
+	byRegion       map[string]*wire.Topology
 	hasFormerSlots bool
 }
 
@@ -121,6 +126,7 @@ func Build(in *Input) Overlay {
 	overlay := Overlay{
 		regions:     listRegions(in.Peers, func(*wire.Peer) bool { return true }),
 		byGatewayID: map[string]*wire.Topology{},
+		byRegion:    map[string]*wire.Topology{},
 	}
 	paths := in.listMessagePaths(overlay.regions, listRegions(in.Peers, func(peer *wire.Peer) bool {
 		return !peer.Suspected
@@ -128,7 +134,6 @@ func Build(in *Input) Overlay {
 	overlay.DialedLinks = listDialedLinks(in, paths)
 	overlay.Routes = overlay.selectRoutes(in.Plan, in.Spec, in.Estimator)
 	resendLinks := overlay.listResendLinks(in)
-	byRegion := map[string]*wire.Topology{}
 	for _, region := range overlay.regions {
 		topology := in.NewTopology(region)
 		topology.SourceRegion = in.SourceRegion
@@ -153,13 +158,29 @@ func Build(in *Input) Overlay {
 				func(link *hopcopyv1.Link) bool { return replan.GetLinkKey(link) == key })
 			topology.Links = append(topology.Links, buildLink(in, key, overlay.DialedLinks[key], isResendLink))
 		}
-		byRegion[region] = topology
+		previous := in.Previous.byRegion[region]
+		topology.Links = reuseIfEqual(topology.Links, previous.GetLinks())
+		topology.MessagePaths = reuseIfEqual(topology.MessagePaths, previous.GetMessagePaths())
+		overlay.byRegion[region] = topology
 	}
-	for _, peer := range in.Peers {
-		overlay.byGatewayID[peer.Id] = byRegion[peer.Region].WithPeers(listKnownPeers(in.Peers, peer))
+	peers := slices.Clone(in.Peers)
+	for index, peer := range peers {
+		if previous := in.Previous.GetTopology(peer.Id).FindPeer(peer.Id); proto.Equal(previous, peer) {
+			peers[index] = previous
+		}
+	}
+	for _, peer := range peers {
+		overlay.byGatewayID[peer.Id] = overlay.byRegion[peer.Region].WithPeers(listKnownPeers(peers, peer))
 		overlay.hasFormerSlots = overlay.hasFormerSlots || peer.FormerSlots != 0
 	}
 	return overlay
+}
+
+func reuseIfEqual[M proto.Message](current, previous []M) []M {
+	if wire.AreMessagesEqual(current, previous) {
+		return previous
+	}
+	return current
 }
 
 func countActivePeers(peers []*wire.Peer, region string) (count int32) {
