@@ -13,9 +13,11 @@ import (
 
 const (
 	// A limit record runs ahead of the committed amount by a step, which a full restart forfeits. The step pays for
-	// stepOutageDuration without the work store, if that is at most stepOutageCostShare of the job's cost.
-	stepOutageDuration  = 20 * time.Second
-	stepOutageCostShare = 0.002
+	// stepOutageDuration without the work store, if that is at most stepOutageCostShare of the job's cost and
+	// stepOutageSlackShare of its slack. A leader change forfeits the step too, if a gateway never reports again.
+	stepOutageDuration   = 20 * time.Second
+	stepOutageCostShare  = 0.002
+	stepOutageSlackShare = 0.02
 	// It is at most stepSlackShare of the slack and stepCostShare of the cost, but covers these durations.
 	stepCostShare     = 0.01
 	stepSlackShare    = 0.125
@@ -340,7 +342,8 @@ func (c *Checkpoint) chooseAmount(b *Budget, state hopcopyv1.JobState) (amount u
 	required += b.deferredCommitment
 	totalCost := b.estimateTotalCost()
 	step := max(required-c.ledger.Settled()-c.ledger.Unverified(),
-		min(observedRate.ComputeCost(stepOutageDuration), totalCost.Scale(stepOutageCostShare)))
+		min(observedRate.ComputeCost(stepOutageDuration), totalCost.Scale(stepOutageCostShare),
+			b.Slack.Scale(stepOutageSlackShare)))
 	step = min(step, b.Slack.Scale(stepSlackShare))
 	if b.PlannedCost > 0 {
 		step = min(step, totalCost.Scale(stepCostShare)+b.pricing.ComputeMinBudget(b.Spec))
