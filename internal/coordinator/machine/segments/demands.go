@@ -3,6 +3,7 @@ package segments
 import (
 	"cmp"
 	"maps"
+	"math/bits"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -103,8 +104,10 @@ func scalePayload(total *wire.Demand, fraction float64) *wire.Demand {
 }
 
 // ListUnpaidDemands is Backlog.ListDemands, but applies omitPaidWork to the assigned segments among openIndexes.
+// sentBytes count for those of them with the most destinations first, so that the cost of the result is a lower bound.
 func (q *Queue) ListUnpaidDemands(sentBytes units.Bytes, openIndexes []uint64) []*wire.Demand {
 	totals := q.Backlog.demands.clone()
+	openBytes := map[uint32]units.Bytes{}
 	for _, index := range slices.Compact(slices.Sorted(slices.Values(openIndexes))) {
 		s := q.Table.byIndex[index]
 		if s == nil {
@@ -115,10 +118,32 @@ func (q *Queue) ListUnpaidDemands(sentBytes units.Bytes, openIndexes []uint64) [
 				undelivered := listed.Scale(1 - s.record.DeliveredFraction)
 				totals.addDemand(undelivered.Transform(omitPaidWork), 1)
 				totals.addDemand(undelivered, -1)
+				if listed.Parts == nil {
+					openBytes[listed.DestinationMask] += units.Bytes(undelivered.Payload.Bytes)
+				}
 			}
 		}
 	}
+	if len(totals.exact) > 1 {
+		sentBytes -= totals.subtractWidestFirst(sentBytes, openBytes)
+	}
 	return totals.listDemands(sentBytes)
+}
+
+// subtractWidestFirst removes up to sentBytes of payload from the exact demands, in descending order of their number of
+// destinations and at most limits from each. It returns the payload that it has removed.
+func (t *demandTotals) subtractWidestFirst(sentBytes units.Bytes, limits map[uint32]units.Bytes) (removed units.Bytes) {
+	masks := slices.SortedFunc(maps.Keys(limits), func(a, b uint32) int {
+		return cmp.Or(bits.OnesCount32(b)-bits.OnesCount32(a), cmp.Compare(a, b))
+	})
+	for _, mask := range masks {
+		if total, isExact := t.exact[mask]; isExact && total.Payload.Bytes > 0 {
+			size := min(sentBytes-removed, limits[mask])
+			t.exact[mask] = scalePayload(total, 1-min(float64(size)/float64(total.Payload.Bytes), maxDeliveredFraction))
+			removed += size
+		}
+	}
+	return removed
 }
 
 // omitPaidWork returns demand without what its task may have paid for before it sends any payload: the requests, and
