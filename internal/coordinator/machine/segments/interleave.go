@@ -18,6 +18,10 @@ const (
 	// one of its segments would fill a gateway's backlog for long, so it is sent by background tasks.
 	minorDivisor         = 4
 	minorTasksPerGateway = 2
+	// A task stays open until its last chunk is confirmed, so the routes of a demand with one task idle in between. Each
+	// gateway keeps one task per segmentsPerMinTask unassigned segments of a demand, up to maxMinTaskCount.
+	segmentsPerMinTask = 256
+	maxMinTaskCount    = 5
 	// Of more than maxOwnGroupCount demands, only the largest are sent at all times, like those that a plan gives routes
 	// of their own. The others share routes, whose links have their planned loads only if the tasks are a fair sample.
 	maxOwnGroupCount      = solver.MaxDestinations
@@ -136,13 +140,14 @@ func (g *demandGroup) selectNextIndex() uint64 {
 
 // getMinTaskCount returns how many tasks keep the routes of g busy at one gateway.
 func (g *demandGroup) getMinTaskCount(isMinor bool) int {
+	count := int(min(g.indexes.GetCardinality()/segmentsPerMinTask, maxMinTaskCount))
 	switch {
 	case !g.isOwn:
 		return sharedTasksPerGateway
 	case isMinor:
-		return minorTasksPerGateway
+		return max(minorTasksPerGateway, count)
 	default:
-		return 1
+		return max(1, count)
 	}
 }
 
