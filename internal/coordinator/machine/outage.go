@@ -70,6 +70,9 @@ func advanceDormancy(j *job) {
 	j.fleet.ResetSilence()
 	c.updateTargetFleet()
 	c.reconcileFleet()
+	if c.separation.TakeDueProposal() {
+		j.outages.RetryNow()
+	}
 	reason := j.outages.Reason()
 	switch g := j.fleet.FindActive(reason.Region); {
 	case !j.outages.NeedsProbeResult() || g == nil:

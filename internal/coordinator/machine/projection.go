@@ -140,7 +140,7 @@ func assessBudget(j *job) *funding.Budget {
 		unsent := content.EstimateWork(listLeastDemands(j))
 		projection.PlannedCost = funding.ComputeWorkCost(j.pricing, j.getSpec(), undelivered, prices.Planned)
 		projection.CheapestCost = funding.ComputeWorkCost(j.pricing, j.getSpec(), unsent, prices.Cheapest)
-		projection.PlannedCost += c.planner.CatchUpCost()
+		projection.PlannedCost += c.planner.PlannedCatchUpCost()
 		projection.CheapestCost += c.planner.CatchUpCost()
 		projection.RemainingTime = c.estimateRemainingTime(unsent)
 	}

@@ -1,6 +1,8 @@
 package machine
 
 import (
+	"time"
+
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/replan"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/separation"
@@ -24,6 +26,14 @@ func (o separationOwner) RequestSeparationPrice(proposed *wire.Separation) *repl
 	request := replan.NewSeparationRequest(o.id, o.controller.buildSnapshot(), described)
 	o.cluster.output.PlanRequests = append(o.cluster.output.PlanRequests, request)
 	return request
+}
+
+func (o separationOwner) DescribeWaitPeriod() (start time.Time, timeout time.Duration, isWaiting bool) {
+	if !o.outages.IsWaiting() {
+		return time.Time{}, 0, false
+	}
+	start, timeout = o.outages.ComputeWaitPeriod(observeOutage(o.job))
+	return start, timeout, true
 }
 
 func (o separationOwner) PauseForOperator(reason string) { o.pause(causeOther, reason) }

@@ -195,7 +195,7 @@ func estimateReadmissionCost(j *job) units.Money {
 	planner := j.controller.planner
 	unsent := j.pass.DescribeContent().EstimateWork(listLeastDemands(j))
 	drainCost := j.budget.PlannedCost - funding.ComputeWorkCost(j.pricing, j.getSpec(), unsent, planner.Prices().Planned)
-	drainCost = max(drainCost-planner.CatchUpCost(), 0)
+	drainCost = max(drainCost-planner.PlannedCatchUpCost(), 0)
 	return drainCost + j.budget.CheapestCost + buildRestartCostModel(
 		j,
 	).ComputeVMReserves(planner.Target().GetRequiredVMs())

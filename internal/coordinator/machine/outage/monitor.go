@@ -121,6 +121,11 @@ func (m *Monitor) ComputeMaxWaitTime(o *Observation) time.Duration {
 	return m.computeTimeout(o)
 }
 
+// ComputeWaitPeriod returns the start and the timeout of a waiting job's wait.
+func (m *Monitor) ComputeWaitPeriod(o *Observation) (start time.Time, timeout time.Duration) {
+	return m.getStart(), m.computeTimeout(o)
+}
+
 // ComputeHangTime returns for how long a job without a Reason has started no store request and received no data.
 func (m *Monitor) ComputeHangTime(now time.Time) time.Duration {
 	if m.hang.lastWork.IsZero() {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/bitmask"
 	"github.com/hopcopy/hopcopy/internal/base/units"
-	"github.com/hopcopy/hopcopy/internal/coordinator/machine/estimator"
 	"github.com/hopcopy/hopcopy/internal/plan/quote"
 	"github.com/hopcopy/hopcopy/internal/plan/solver"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -138,49 +137,45 @@ func selectUnfinished(r *Request) *Request {
 	return selectDestinations(r, ^partition.FinishedMask, demands, demands)
 }
 
-// selectServed returns the request for the work that is sent now, and the cheapest cost of the rest,
-// which that request sets aside.
-func selectServed(r *Request) (served *Request, catchUpCost units.Money, err error) {
+// selectServed returns the request for the work that is sent now, and the demands of the catch-up.
+func selectServed(r *Request) (served *Request, deferred []*wire.Demand) {
 	partition := r.job.Partition
 	separation := partition.Separation
 	if separation.GetSeparatedMask() == 0 && partition.FinishedMask == 0 {
-		return r, 0, nil
+		return r, nil
 	}
-	expected, later := splitDemands(slices.Concat(r.job.Expected.Demands, partition.Deferred), separation)
+	expected, deferred := splitDemands(slices.Concat(r.job.Expected.Demands, partition.Deferred), separation)
 	optimistic, _ := splitDemands(slices.Concat(r.job.Optimistic.Demands, partition.Deferred), separation)
-	var leastCost units.Money
-	if len(later) > 0 {
-		catchUp := selectDestinations(r, separation.GetSeparatedMask(), later, later)
-		if catchUpCost, err = priceCatchUp(catchUp, r.estimates.FaultFree); err != nil {
-			return nil, 0, err
-		}
-		leastCost = catchUpCost
-		// Only the best rates seen may stop a job, because a store or a fleet that is slow now may recover.
-		if bestCost, err := priceCatchUp(catchUp, r.estimates.Best); err == nil {
-			leastCost = min(leastCost, bestCost)
-		}
-	}
 	served = selectDestinations(r, ^(partition.FinishedMask | separation.GetDownMask()), expected, optimistic)
-	served.job.Quote.Spent += leastCost
-	served.job.Reserve += catchUpCost - leastCost + catchUpCost.Scale(catchUpMargin)
 	served.vms.Limits = mergeVMs(r.vms.Limits)
 	for index := range bitmask.IterateIndexes(separation.GetDownMask()) {
 		if region := r.job.Quote.Spec.Destinations[index].Region; !served.job.Quote.Spec.IsEndpointRegion(region) {
 			served.vms.Limits[region] = 0 // It cannot relay either.
 		}
 	}
-	return served, catchUpCost, nil
+	return served, deferred
 }
 
-func priceCatchUp(catchUp *Request, capacities estimator.Capacities) (units.Money, error) {
-	request := catchUp.buildQuoteRequest(capacities)
-	request.VMLimits = catchUp.job.ExclusiveVMLimits // A region that is down has no VMs now.
-	request.ProviderVMLimits = nil
-	cheapest, err := quote.ComputeCheapest(request)
-	if err != nil {
-		return 0, err
+// setCatchUpAside returns the cheapest cost of the deferred demands of r, and served without that money.
+func setCatchUpAside(r, served *Request, deferred []*wire.Demand) (covered *Request, cost units.Money, err error) {
+	if len(deferred) == 0 {
+		return served, 0, nil
 	}
-	return cheapest.Cost.Ceiling, nil
+	catchUp := selectDestinations(r, r.job.Partition.Separation.GetSeparatedMask(), deferred, deferred)
+	cheapest, err := quote.ComputeCheapest(buildRecoveredRequest(catchUp, r.estimates.FaultFree))
+	if err != nil {
+		return nil, 0, err
+	}
+	cost = cheapest.Cost.Ceiling
+	leastCost := cost
+	// Only the best rates seen may stop a job, because a store or a fleet that is slow now may recover.
+	if best, err := quote.ComputeCheapest(buildRecoveredRequest(catchUp, r.estimates.Best)); err == nil {
+		leastCost = min(leastCost, best.Cost.Ceiling)
+	}
+	covered = new(*served)
+	covered.job.Quote.Spent += leastCost
+	covered.job.Reserve += cost - leastCost + cost.Scale(catchUpMargin)
+	return covered, cost, nil
 }
 
 // computeRequiredCap returns the least cap that pays for the work of served and for what it sets aside.
@@ -204,7 +199,7 @@ func shareSlack(served *Request, catchUpCost units.Money) {
 	}
 }
 
-// NewSeparationRequest returns a request whose result has only the RequiredCap of the job's partition.
+// NewSeparationRequest returns a request whose result has only the RequiredCap and the Outlook of the job's partition.
 func NewSeparationRequest(jobID string, now Snapshot, job Job) *Request {
 	return &Request{
 		JobID: jobID, scope: scopeSeparation, job: job, vms: now.VMs, estimates: now.Estimates, timers: now.Timers,

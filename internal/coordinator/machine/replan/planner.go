@@ -47,11 +47,12 @@ const (
 
 // Planner holds the target and the plan in force.
 type Planner struct {
-	jobID       string
-	target      *Target
-	plan        *Plan
-	prices      Prices
-	catchUpCost units.Money
+	jobID                       string
+	target                      *Target
+	plan                        *Plan
+	prices                      Prices
+	catchUpCost, withheldAmount units.Money
+	outlook                     Outlook
 	// pending is the request whose result is awaited. Results of earlier requests are stale.
 	pending *Request
 	// lastRates and lastFleet are the snapshots of the last solves.
@@ -85,6 +86,17 @@ func (p *Planner) Prices() Prices { return p.prices }
 // CatchUpCost returns what the last solve set aside for the separated destinations.
 func (p *Planner) CatchUpCost() units.Money { return p.catchUpCost }
 
+// PlannedCatchUpCost is CatchUpCost with the slack that a binding cap leaves for the catch-up, which will spend it.
+func (p *Planner) PlannedCatchUpCost() units.Money {
+	if p.outlook.IsCapBinding {
+		return max(p.catchUpCost, p.withheldAmount)
+	}
+	return p.catchUpCost
+}
+
+// Outlook returns that of the separation in force. It is zero until the first solve after an Invalidate.
+func (p *Planner) Outlook() Outlook { return p.outlook }
+
 // Explain names the event that the next solve follows.
 func (p *Planner) Explain(cause string) { p.cause = cause }
 
@@ -93,6 +105,7 @@ func (p *Planner) Invalidate(cause string) {
 	p.cause = cause
 	p.isFleetInvalid = true
 	p.pending = nil
+	p.outlook = Outlook{}
 }
 
 // InvalidateWithoutEvent is Invalidate for an expected change of the work, whose new fleet is no news.
@@ -131,6 +144,7 @@ func (p *Planner) issueRequest(kind scope, now Snapshot, job Job) *Request {
 	p.pending = &Request{
 		JobID: p.jobID, scope: kind, now: now.Now, cause: p.cause, job: job,
 		vms: now.VMs, estimates: now.Estimates, timers: now.Timers, target: p.target, plan: p.plan,
+		outlook: p.outlook,
 	}
 	p.cause = ""
 	p.lastRates = now
@@ -204,7 +218,8 @@ func (p *Planner) Apply(result Result) (change Change, cause string) {
 	}
 	previous := p.target
 	p.target = result.target
-	p.catchUpCost = result.catchUpCost
+	p.catchUpCost, p.withheldAmount = result.catchUpCost, result.withheldAmount
+	p.outlook = result.Outlook
 	p.isOverspent = result.isOverspent
 	p.prices.Planned = p.target.Prices.Planned
 	p.prices.Cheapest = p.target.Prices.Cheapest

@@ -65,9 +65,10 @@ type Request struct {
 	vms       VMs
 	estimates *estimator.Estimates
 	timers    policy.Timers
-	// target and plan are those in force, or nil.
-	target *Target
-	plan   *Plan
+	// target, plan and outlook are those in force, or zero.
+	target  *Target
+	plan    *Plan
+	outlook Outlook
 	// foundRoutes are those of the first plan that the Solve of this request has found.
 	foundRoutes []solver.Route
 	// maxDemand bounds the demands that the listing of a forecast will find.
@@ -87,11 +88,14 @@ type Result struct {
 	Err error
 	// RequiredCap is set for a separation.
 	RequiredCap units.Money
+	// Outlook is zero unless the request has a separation.
+	Outlook Outlook
 	// ReplacementCap is set for a first admission with uncompared copies. It also pays for replacing all of them.
 	ReplacementCap units.Money
 
-	catchUpCost units.Money
-	target      *Target
+	// withheldAmount is what the served destinations may not spend, and catchUpCost the cheapest catch-up.
+	withheldAmount, catchUpCost units.Money
+	target                      *Target
 	// plan is nil if no route reaches every destination now.
 	plan *Plan
 	// isOverspent is set if no plan on the present fleet fits the budget.
@@ -113,16 +117,11 @@ func (r *Request) Solve() Result {
 	if r.scope == scopeAdmission || r.scope == scopeFleet {
 		result.restartPrice = computeRestartPrice(selectUnfinished(r))
 	}
-	var served *Request
-	served, result.catchUpCost, result.Err = selectServed(r)
-	if result.Err != nil {
+	served, err := fundSeparation(r, &result)
+	if result.Err = err; err != nil || r.scope == scopeSeparation {
 		return result
 	}
-	if r.scope == scopeSeparation {
-		result.RequiredCap, result.Err = computeRequiredCap(served)
-		return result
-	}
-	shareSlack(served, result.catchUpCost)
+	result.withheldAmount = served.job.Quote.Spent + served.job.Reserve - r.job.Quote.Spent - r.job.Reserve
 	return solveServed(served, result)
 }
 
@@ -144,6 +143,9 @@ func solveServed(r *Request, result Result) Result {
 		result.target, result.Err = solveFleet(r)
 		if result.Err != nil {
 			return result
+		}
+		if r.job.Partition.Separation != nil && r.isFastestUnderCap() && !result.target.isLoose {
+			result.Outlook.IsCapBinding = true
 		}
 	}
 	var rates *quote.Quote

@@ -3,6 +3,7 @@ package separation
 import (
 	"fmt"
 	"math/bits"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -29,6 +30,8 @@ type Owner interface {
 	RecordSeparationChange()
 	// RequestSeparationPrice returns the request whose result must be passed to ApplyPrice.
 	RequestSeparationPrice(proposed *wire.Separation) *replan.Request
+	// DescribeWaitPeriod returns since when the job has made no progress, and after how long it will pause.
+	DescribeWaitPeriod() (start time.Time, timeout time.Duration, isWaiting bool)
 	// PauseForOperator pauses the job, which calls Reset.
 	PauseForOperator(reason string)
 	// RepeatPassWithDeferredWork lists again if no task is left, which calls Reset. It reports whether the job is listing.
@@ -112,6 +115,10 @@ func (c *Controller) Update(m Measurements) {
 	if !c.canSeparate() || !c.separator.isProposalDue(m.WindowEnd) {
 		return
 	}
+	if j.GetPlanner().Outlook().IsUnaffordable {
+		c.setSeparation(nil) // The next proposal is refused, which states the cap that would suffice.
+		j.GetPlanner().Invalidate("the cap does not cover a longer catch-up")
+	}
 	observation := c.observeDestinations(m)
 	proposal := c.separator.updateProposal(m.WindowEnd, observation, j.Record.Separation)
 	if c.separator.HaveReturned(observation, j.Record.Separation.GetUnlistedMask()) && c.isCopying() &&
@@ -130,24 +137,57 @@ func (c *Controller) Update(m Measurements) {
 	}
 }
 
-// ApplyPrice applies the proposal that result prices, if the job's cap pays for it. It ignores any other result.
+// ApplyPrice applies the proposal that result prices if the job then ends sooner, or if its cap pays for the whole
+// catch-up and it has waited for the outlook's WaitTime. It ignores any other result.
 // isRefused means that GetRefusal has changed.
 func (c *Controller) ApplyPrice(result replan.Result) (isRefused bool) {
 	if result.Request != c.separator.priceRequest {
 		return false
 	}
-	if result.Err == nil && result.RequiredCap <= c.job.Cap.GetAmount() {
+	var remedy string
+	c.separator.dueTime = time.Time{}
+	switch {
+	case result.Err != nil:
+		remedy = "without it, " + result.Err.Error()
+	case result.Outlook.IsProfitable():
+	case result.RequiredCap > c.job.Cap.GetAmount():
+		remedy = DescribeRequiredCap(result.RequiredCap)
+	case c.postponeProposal(result.Outlook.WaitTime):
+		remedy = "a catch-up would delay the job's end under this cap, so the others continue only from " +
+			c.separator.dueTime.UTC().Format(time.RFC3339)
+	}
+	if remedy == "" {
 		c.separator.acceptProposal()
 		c.applyProposal(c.separator.proposal)
 		return false
 	}
-	remedy := DescribeRequiredCap(result.RequiredCap)
-	if result.Err != nil {
-		remedy = "without it, " + result.Err.Error()
-	}
 	name := DescribeDestination(c.getSpec(), c.separator.proposal.DestinationIndex)
 	c.separator.refuseProposal(name, remedy, c.job.Clock.Now())
 	c.pauseForStoreFailure()
+	return true
+}
+
+// postponeProposal reports whether the proposal must wait until its outage has lasted for waitTime, and then sets its
+// dueTime. That leaves half of the job's retry timeout. A failure that needs an operator does not end by waiting.
+func (c *Controller) postponeProposal(waitTime time.Duration) bool {
+	now := c.job.Clock.Now()
+	dueTime := c.separator.proposalTime.Add(waitTime)
+	if start, timeout, isWaiting := c.job.DescribeWaitPeriod(); isWaiting {
+		dueTime = slices.MinFunc([]time.Time{dueTime, start.Add(min(waitTime, timeout/2))}, time.Time.Compare)
+	}
+	if !now.Before(dueTime) || c.findStoreFailure() != "" {
+		return false
+	}
+	c.separator.dueTime = dueTime
+	return true
+}
+
+// TakeDueProposal reports, once, that a postponed separation is due. A job without VMs must rent some to apply it.
+func (c *Controller) TakeDueProposal() bool {
+	if dueTime := c.separator.dueTime; dueTime.IsZero() || c.job.Clock.Now().Before(dueTime) {
+		return false
+	}
+	c.separator.dueTime = time.Time{}
 	return true
 }
 

@@ -21,6 +21,7 @@ func (c *Controller) observeDestinations(m Measurements) *Observation {
 	plan := j.GetPlanner().Plan()
 	if plan != nil {
 		o.IsLoose = j.GetPlanner().Target().IsLoose()
+		o.IsCapBinding = j.GetPlanner().Outlook().IsCapBinding
 	}
 	if rate, isKnown := m.Estimator.EstimateThroughput(); isKnown {
 		o.Rate = rate

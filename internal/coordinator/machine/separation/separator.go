@@ -21,6 +21,8 @@ type separator struct {
 	proposal     Proposal
 	refusal      string
 	refusalTime  time.Time
+	// proposalTime is since when each proposal has had a Cause. dueTime is zero unless the last one was postponed.
+	proposalTime, dueTime time.Time
 	// retainedVMs is the fleet before an outage. It is kept until retentionEnd, so that a short one costs no boot.
 	retainedVMs  map[string]int
 	retentionEnd time.Time
@@ -44,6 +46,9 @@ func (s *separator) updateProposal(window time.Time, o *Observation, current *wi
 	s.proposal = s.Propose(o, current)
 	if s.proposal.Cause == "" {
 		s.refusal = ""
+		s.proposalTime, s.dueTime = time.Time{}, time.Time{}
+	} else if s.proposalTime.IsZero() {
+		s.proposalTime = o.Now
 	}
 	return s.proposal
 }

@@ -27,8 +27,8 @@ const (
 	recoveryGain = 4
 	// minShareChange is the relative change of that offer that is worth a new plan.
 	minShareChange = 0.15
-	// A recovered destination rejoins if it is behind by at most rejoinShare of what the others have left.
-	// Otherwise it gets all that they get, and catches up after them.
+	// A recovered destination rejoins if the cap binds, or if it is behind by at most rejoinShare of what the others have
+	// left. Otherwise it gets all that they get, and catches up after them.
 	rejoinShare = 0.1
 )
 
@@ -56,7 +56,9 @@ type Observation struct {
 	// IsRamping is set while VMs boot that may make up for slow links.
 	IsRamping bool
 	// IsLoose is set if money does not limit the rate, so that paying for a catch-up delays nothing.
-	IsLoose           bool
+	IsLoose bool
+	// IsCapBinding is set during a separation if money limits the rate of all remaining work, the catch-up included.
+	IsCapBinding      bool
 	Rate, PlannedRate units.Gbps
 	// ServedBytes is what remains for the destinations that are not separated, and DeferredBytes only for the others.
 	ServedBytes, DeferredBytes int64
@@ -127,7 +129,7 @@ func (t *Tracker) Propose(o *Observation, current *wire.Separation) Proposal {
 			}
 		}
 	}
-	if share == 1 && float64(o.DeferredBytes) <= rejoinShare*float64(o.ServedBytes) ||
+	if share == 1 && (o.IsCapBinding || float64(o.DeferredBytes) <= rejoinShare*float64(o.ServedBytes)) ||
 		o.PendingMask&^proposal.GetSeparatedMask() == 0 {
 		proposal.TrailingMask = 0
 	}
