@@ -43,7 +43,10 @@ func (g *Gateway) startCheck(finish *wire.FinishTask) *checkSlice {
 		g.data.CheckedKeysPerSecond == 0 || g.Assignment.Spec.GetSelection().GetDeliverOnce() {
 		return nil
 	}
-	keyCount := g.data.countKeys()
+	if !g.data.keyCountTime.Equal(g.s.Now) {
+		g.data.keyCountTime, g.data.keyCount = g.s.Now, g.data.countKeys()
+	}
+	keyCount := g.data.keyCount
 	if task.GetStep() > 0 {
 		count := task.GetState().GetFinish().GetComparedReceiptCount()
 		g.s.Check(count == keyCount, "the final check has counted %d keys, expected %d", count, keyCount)

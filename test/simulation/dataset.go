@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
@@ -95,6 +96,9 @@ type Dataset struct {
 
 	segments    []segment
 	listingLoad listingLoad
+	// keyCount caches countKeys for the checks that start at keyCountTime.
+	keyCount     int64
+	keyCountTime time.Time
 	// stores is empty, or holds the source and then each destination.
 	stores   []*store
 	fullMask uint32

@@ -72,7 +72,9 @@ func (t *Task) receiveAcknowledgements(now time.Time) {
 
 // taskTable holds a gateway's tasks, and the results and list batches that the leader has not committed.
 type taskTable struct {
-	Tasks []*Task
+	// backlogBytes caches measureBacklog during finishTasks.
+	backlogBytes int64
+	Tasks        []*Task
 
 	data        *Dataset
 	lastTaskID  uint64
@@ -251,6 +253,7 @@ func (g *Gateway) finishTasks() {
 	if len(g.Tasks) == 0 {
 		return
 	}
+	g.backlogBytes, _ = g.measureBacklog()
 	for index := 0; index < len(g.Tasks); {
 		g.Tasks[index].receiveAcknowledgements(g.s.Now)
 		result := g.advanceTask(g.Tasks[index])
@@ -261,6 +264,7 @@ func (g *Gateway) finishTasks() {
 		result.TaskId = g.Tasks[index].Id
 		g.results = append(g.results, result)
 		g.Tasks = slices.Delete(g.Tasks, index, index+1)
+		g.backlogBytes, _ = g.measureBacklog()
 		g.hasUnreportedChange = true
 	}
 	needsSegment := func(sizeLimit, countLimit int64) bool {
@@ -278,12 +282,11 @@ func (g *Gateway) isExcess(task *Task) bool {
 	if size == 0 || task.sentBytes > 0 || task.GetSegment().IsBackground || g.s.Now.Sub(task.readyTime) < queueTimeout {
 		return false
 	}
-	backlogBytes, _ := g.measureBacklog()
 	retainedBytes := g.sendRate.ComputePerSecond(g.s.Now) * (g.s.Conditions.BacklogTime + queueTimeout).Seconds()
 	if g.s.Conditions.BacklogTime == 0 && g.autonomy == nil {
 		return true
 	}
-	return backlogBytes-size >= max(int64(retainedBytes), chunkBytes)+g.computeMeanBytes(g.autonomy.GetRetainedSeconds())
+	return g.backlogBytes-size >= max(int64(retainedBytes), chunkBytes)+g.computeMeanBytes(g.autonomy.GetRetainedSeconds())
 }
 
 func (g *Gateway) isRevoked(task *Task) bool {
