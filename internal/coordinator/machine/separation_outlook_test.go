@@ -121,3 +121,12 @@ func TestSeparationThatDelaysTheJobIsAppliedInALongOutage(t *testing.T) {
 		})
 	}
 }
+
+func TestSlackOfACatchUpIsNotHeldByGateways(t *testing.T) {
+	s := newOutlookScenario(t, 0.14, linkTerms{"source relay": {Price: 0.04, RatePerVM: 10}})
+	s.cutOffWest()
+	s.RunFor(3*time.Minute + 30*time.Second)
+	job := s.Jobs[s.id]
+	require.Equal(t, "down", job.Destinations[1].Separation)
+	assert.Less(t, units.Money(job.CommittedNanodollars-job.SpentNanodollars), units.RoundUpUSD(1.7))
+}

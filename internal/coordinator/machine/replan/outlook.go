@@ -127,6 +127,8 @@ func assessSeparation(r, served, covered *Request) Outlook {
 		outlook.funding, outlook.IsUnaffordable = incrementalFunding, true
 	case outlook.IsCapBinding && outlook.gain > 0:
 		outlook.funding = limitedFunding
+	default:
+		outlook.funding = proportionalFunding
 	}
 	return outlook
 }

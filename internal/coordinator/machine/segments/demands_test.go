@@ -70,3 +70,21 @@ func TestGatewayWorksOnEachLargeDemandAndOnASampleOfTheSmallOnes(t *testing.T) {
 	require.True(t, masks[largeMask])
 	require.Greater(t, len(masks), sharedTasksPerGateway*3/4)
 }
+
+func TestGatewayKeepsSeveralTasksForEachOfTwoLargeDemands(t *testing.T) {
+	q := NewQueue()
+	addMaskSegments(q, 0b11, 3000)
+	addMaskSegments(q, 0b10, 2000)
+	var tasks []*wire.Task
+	countsByMask := map[uint32]int{}
+	for {
+		index, isIdle, _ := q.Ready.FindLaggingSegment(AllSentinels, tasks)
+		if !isIdle {
+			break
+		}
+		segmentTask, _ := q.AssignSegment(index, AllDestinations)
+		tasks = append(tasks, &wire.Task{Kind: &wire.Task_Segment{Segment: segmentTask}})
+		countsByMask[segmentTask.DemandMask]++
+	}
+	require.Equal(t, map[uint32]int{0b11: 5, 0b10: 5}, countsByMask)
+}

@@ -19,9 +19,9 @@ const (
 	minorDivisor         = 4
 	minorTasksPerGateway = 2
 	// A task stays open until its last chunk is confirmed, so the routes of a demand with one task idle in between. Each
-	// gateway keeps one task per segmentsPerMinTask unassigned segments of a demand, up to maxMinTaskCount.
+	// gateway keeps one task per segmentsPerMinTask unassigned segments of a demand, up to its share of minTaskBudget.
 	segmentsPerMinTask = 256
-	maxMinTaskCount    = 5
+	minTaskBudget      = 10
 	// Of more than maxOwnGroupCount demands, only the largest are sent at all times, like those that a plan gives routes
 	// of their own. The others share routes, whose links have their planned loads only if the tasks are a fair sample.
 	maxOwnGroupCount      = solver.MaxDestinations
@@ -138,9 +138,9 @@ func (g *demandGroup) selectNextIndex() uint64 {
 	return index
 }
 
-// getMinTaskCount returns how many tasks keep the routes of g busy at one gateway.
-func (g *demandGroup) getMinTaskCount(isMinor bool) int {
-	count := int(min(g.indexes.GetCardinality()/segmentsPerMinTask, maxMinTaskCount))
+// getMinTaskCount returns how many tasks keep the routes of g, one of groupCount groups, busy at one gateway.
+func (g *demandGroup) getMinTaskCount(isMinor bool, groupCount int) int {
+	count := min(int(g.indexes.GetCardinality()/segmentsPerMinTask), minTaskBudget/groupCount)
 	switch {
 	case !g.isOwn:
 		return sharedTasksPerGateway
@@ -154,7 +154,8 @@ func (g *demandGroup) getMinTaskCount(isMinor bool) int {
 // groupLoad is the part of a gateway's tasks that serves one group.
 type groupLoad struct {
 	*demandGroup
-	isMinor bool
+	isMinor      bool
+	minTaskCount int
 	// foregroundCount and foregroundBytes omit background tasks.
 	taskCount, foregroundCount int
 	foregroundBytes            int64
@@ -166,9 +167,16 @@ func (r *Ready) listGroupLoads(order *dispatchOrder, tasks []*wire.Task) (loads 
 	if groups == nil {
 		return nil
 	}
+	groupCount := len(groups)
+	if order.groups.shared.bytes > 0 {
+		groupCount = len(order.groups.byMask)
+	}
 	largest := slices.MaxFunc(groups, func(a, b *demandGroup) int { return cmp.Compare(a.bytes, b.bytes) })
 	for _, group := range groups {
-		loads = append(loads, groupLoad{demandGroup: group, isMinor: largest.bytes > minorDivisor*group.bytes})
+		isMinor := largest.bytes > minorDivisor*group.bytes
+		loads = append(loads, groupLoad{
+			demandGroup: group, isMinor: isMinor, minTaskCount: group.getMinTaskCount(isMinor, groupCount),
+		})
 	}
 	for _, task := range tasks {
 		assigned := task.GetSegment()
@@ -201,7 +209,7 @@ func (r *Ready) FindLaggingSegment(limit SentinelLimit, tasks []*wire.Task) (ind
 		if load.isMinor {
 			continue
 		}
-		lacksTasks := load.foregroundCount < load.getMinTaskCount(false)
+		lacksTasks := load.foregroundCount < load.minTaskCount
 		share := float64(1+load.foregroundBytes) / float64(load.bytes)
 		if isIdle && !lacksTasks {
 			continue
@@ -217,7 +225,7 @@ func (r *Ready) FindLaggingSegment(limit SentinelLimit, tasks []*wire.Task) (ind
 // FindMinorSegment returns the next segment of a minor demand for which a gateway has too few tasks.
 func (r *Ready) FindMinorSegment(limit SentinelLimit, tasks []*wire.Task) (index uint64, isFound bool) {
 	for _, load := range r.listGroupLoads(r.getCurrentOrder(limit), tasks) {
-		if load.isMinor && load.taskCount < load.getMinTaskCount(true) {
+		if load.isMinor && load.taskCount < load.minTaskCount {
 			index = max(index, load.selectNextIndex())
 			isFound = true
 		}
