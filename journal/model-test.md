@@ -106,3 +106,6 @@ would have to start jobs in an order that it does not choose. That was not built
 
 One build had four mutations: always the bulk tier, a country list that ignores the relay's, a scan of only the first level, and no check of a partner's name.
 Of 300 watch histories, 16 failed for the first, at least 3 for the second and 22 for the third. A saved history catches the fourth.
+
+Seeds 1100001 to 1103000 of the general histories passed, as did the first 400 of the concurrent and the directory histories. One of 400 watch histories failed,
+in the new check itself: it required a job for `run1/lane/`, which the job for `run1/` had delivered before `run1/` lost its sentinel.

@@ -28,9 +28,10 @@ func (m *Model) CheckPoll(watch *history.Copy, submitted []*history.Copy) {
 			if index < 0 || !matchRules(watch.Rules, key) || !matchRules(watch.Filters[root], key) {
 				continue
 			}
+			containsRun := func(directory string) bool { return strings.HasPrefix(complete[index], directory) }
 			isCovering := func(job *history.Copy) bool {
 				return job.Source == watch.Source && slices.Contains(job.Destinations, root) &&
-					(len(job.Directories) == 0 || slices.Contains(job.Directories, complete[index]))
+					(len(job.Directories) == 0 || slices.ContainsFunc(job.Directories, containsRun))
 			}
 			mayBeDelivered := slices.ContainsFunc(
 				m.jobs,
