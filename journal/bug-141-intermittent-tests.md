@@ -20,3 +20,5 @@
 - **`TestKernelCountersStayBelowLedgerUnderPacketLoss`, 1 of 15 runs at a load of 200 to 300 on 20 cores.** With 1% loss and no reserve, the job spent 1.03 to 1.07 times the smallest cap in the
   other runs, under a cap of 1.12. This one had spent 1.11 when it rightly paused. Retransmissions to starved receivers would fit, but were not counted. The test is unchanged.
   CI now runs it, and the bucket test above, before the other suites.
+- **`TestCoordinatorThatBootsAfterAnotherClustersClaimKeepsItsHistory`, 1 of 3 runs at that load.** It held one attempt of `RunInstances` while another job ran. If that took over 30 s, the retry
+  reached a zone without capacity, and after an unknown result no other zone may be tried. The test now holds every attempt in the zone with capacity, and passes with a further delay of 35 s.

@@ -41,12 +41,19 @@ func TestWorkStoreOfAnotherClusterIsRefusedBeforeAnyWrite(t *testing.T) {
 // The second cluster's cp finds the work store unclaimed, so only its coordinator can detect the owner.
 func TestCoordinatorThatBootsAfterAnotherClustersClaimKeepsItsHistory(t *testing.T) {
 	t.Parallel()
-	var isRentalHeld atomic.Bool
+	var heldToken atomic.Value
 	ownerDone := make(chan struct{})
 	f := newFixture(t, fakecloud.Config{InterceptRequest: func(request *http.Request) int {
-		if request.FormValue("Action") == "RunInstances" && isRentalHeld.CompareAndSwap(false, true) {
+		// Only this zone has capacity. The owner's job can outlast an attempt, so its retries are held too.
+		if request.FormValue("NetworkInterface.1.SubnetId") != "b" {
+			return 0
+		}
+		token := request.FormValue("ClientToken")
+		if heldToken.CompareAndSwap(nil, token); heldToken.Load() == token {
 			select {
 			case <-ownerDone:
+			case <-request.Context().Done():
+				return http.StatusServiceUnavailable
 			case <-t.Context().Done():
 			}
 		}
@@ -58,7 +65,7 @@ func TestCoordinatorThatBootsAfterAnotherClustersClaimKeepsItsHistory(t *testing
 	f.WithCLI(second).RunJSONCommand(0,
 		"init", "--profile", f.JoinPath("profile"), "--work-store", workStoreURL)
 	secondCopy := second.StartCommand(f.Ctx, "cp", "s3://bucket/run42", "gs://bucket/other", "--max-cost", "20")
-	f.WaitUntil("the second cluster rents its coordinator", isRentalHeld.Load)
+	f.WaitUntil("the second cluster rents its coordinator", func() bool { return heldToken.Load() != nil })
 
 	job := f.RunJobCommand(0, f.buildCopyArguments()...)
 	readBill := func() string { return f.RunCommand("job", "report", job.ID, "--format", "bill").Stdout }
