@@ -27,6 +27,7 @@ var (
 	content  = flag.String("content", "binary",
 		"binary (incompressible), text (FASTQ and VCF), mixed or synthetic (no disk space)")
 	sourceDirectory = flag.String("source", "", "copy this directory instead of a generated dataset")
+	bucketLatency   = flag.Duration("bucket-latency", 0, "copy between S3 buckets whose requests take this long")
 	isRerun         = flag.Bool("rerun", false,
 		"copy the files of -rerun-include first, so that the destinations are not empty")
 	rerunGlob = flag.String("rerun-include", "tile0000000.*", "the glob of the files that -rerun copies first")
@@ -58,7 +59,7 @@ func bindJob(run func(context.Context, *testbed.Testbed, testbed.Job) error) tes
 		if err != nil {
 			return err
 		}
-		if *sourceDirectory == "" {
+		if *sourceDirectory == "" && *bucketLatency == 0 {
 			if job.Source, err = bed.GenerateSource(job.Source.Size, dataset.Content(*content)); err != nil {
 				return err
 			}
@@ -88,11 +89,14 @@ func buildJob(ctx context.Context, bed *testbed.Testbed) (job testbed.Job, err e
 	} else {
 		job.Source, err = testbed.MeasureSource(*sourceDirectory)
 	}
+	if err == nil && *bucketLatency > 0 {
+		job.Source, err = bed.ServeSource(ctx, job.Source.Size, *bucketLatency)
+	}
 	if err != nil {
 		return job, err
 	}
 	constraint, optimum, err := computeConstraint(ctx, bed, job)
-	if err == nil && *duration > 0 && *sourceDirectory == "" {
+	if err == nil && *duration > 0 && *sourceDirectory == "" && *bucketLatency == 0 {
 		job.Source.Size = units.Gbps(optimum.ThroughputGbps).BytesIn(*duration)
 		constraint, _, err = computeConstraint(ctx, bed, job)
 	}

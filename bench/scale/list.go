@@ -4,10 +4,9 @@ package main
 
 import (
 	"fmt"
-	"os/exec"
-	"path/filepath"
 	"time"
 
+	"github.com/hopcopy/hopcopy/bench/testbed"
 	"github.com/hopcopy/hopcopy/test/harness"
 )
 
@@ -16,28 +15,20 @@ const keysPerRun = 90_010
 
 // runList times a dry run from a bucket of bench/virtuals3, whose pages take 150 ms, to an empty one.
 func runList(b *benchmark) error {
-	serverPath := filepath.Join(b.Directory, "virtuals3")
-	build := exec.CommandContext(b.ctx, "go", "build", "-buildvcs=false", "-o", serverPath, "./bench/virtuals3")
-	if output, err := build.CombinedOutput(); err != nil {
-		return fmt.Errorf("build the bucket server: %w: %s", err, output)
-	}
 	cores, err := b.reserveCores()
 	if err != nil {
 		return err
 	}
-	address, runCount := harness.ChooseAddresses(1)[0], *objectCount/keysPerRun
-	server := exec.CommandContext(b.ctx, serverPath, "-listen", address, "-index", address, "-runs", fmt.Sprint(runCount))
-	if err := server.Start(); err != nil {
+	runCount := *objectCount / keysPerRun
+	if _, err := b.StartBucketServer(b.ctx, fmt.Sprint("-runs=", runCount)); err != nil {
 		return err
 	}
-	defer func() { _ = server.Process.Kill() }()
-	b.cli.Environment = append(b.cli.Environment, "AWS_ENDPOINT_URL=http://"+address, "AWS_REGION=us-east-1",
-		"AWS_ACCESS_KEY_ID=test", "AWS_SECRET_ACCESS_KEY=test")
+	b.cli.Environment = append(b.cli.Environment, b.NewCLI(testbed.Job{}, b.Directory).Environment...)
 	group := getDefaultGroup()
 	return b.compareVMCounts("listing", cores, func() (time.Duration, error) {
 		startTime := time.Now()
 		job, err := harness.FetchDocument[harness.Job](b.ctx, b.cli, "cp", "--detach", "--dry-run", "--max-cost", "1000000",
-			group.formatRegion("source")+"=s3://source/data", group.formatRegion("west")+"=s3://west/data")
+			group.formatRegion("source")+"="+testbed.SourceBucketURL, group.formatRegion("west")+"=s3://west/data")
 		if err == nil {
 			job, err = b.pollUntil(job.ID, harness.Job.HasStopped)
 		}

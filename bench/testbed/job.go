@@ -44,7 +44,7 @@ func FormatCapFlag(usd float64) string { return "--max-cost=" + harness.FormatNu
 // NewCLI returns a driver for the profile and scale of job, with its state below directory.
 func (b *Testbed) NewCLI(job Job, directory string) harness.CLI {
 	return harness.CLI{
-		Binary: b.Binary, StateDirectory: filepath.Join(directory, "state"),
+		Binary: b.Binary, StateDirectory: filepath.Join(directory, "state"), Environment: slices.Clone(b.environment),
 		Flags: []string{"--profile", job.ProfileDirectory, "--scale", harness.FormatNumber(job.Scale)},
 	}
 }

@@ -2,11 +2,13 @@ package testbed
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/localcloud/dataset"
@@ -21,9 +23,10 @@ const ContentSynthetic dataset.Content = "synthetic"
 // A Source is a dataset in which a few objects hold most of the bytes.
 type Source struct {
 	Size units.Bytes
-	// Exactly one of directory and syntheticQuery is set once the source is generated.
+	// Exactly one of directory, syntheticQuery and server is set once the source is generated.
 	directory, syntheticQuery string
-	// objectCount is set only for an existing directory.
+	server                    *BucketServer
+	// objectCount is set only for an existing directory or a bucket.
 	objectCount int
 }
 
@@ -62,16 +65,44 @@ func (b *Testbed) GenerateSource(size units.Bytes, content dataset.Content) (sou
 		dataset.Spec{Seed: b.Seed, TotalBytes: size, ObjectCount: source.countObjects(), Content: content})
 }
 
+// ServeSource returns a bucket of about size bytes, whose copies are buckets too. Each request takes latency.
+func (b *Testbed) ServeSource(ctx context.Context, size units.Bytes, latency time.Duration) (Source, error) {
+	const largeCount = 16
+	source := Source{objectCount: Source{Size: size}.countObjects()}
+	var err error
+	// As in the main job, the small objects hold 5% of the bytes.
+	source.server, err = b.StartBucketServer(ctx, fmt.Sprint("-seed=", b.Seed), fmt.Sprint("-latency=", latency),
+		fmt.Sprint("-small=", source.objectCount-largeCount), fmt.Sprint("-large=", largeCount),
+		fmt.Sprint("-large-size=", int64(size)*95/100/largeCount))
+	if err == nil {
+		source.Size = source.server.Size
+	}
+	return source, err
+}
+
+// formatBucketName returns the bucket that stands for one of Run.ListCopyDirectories.
+func formatBucketName(directory string) string {
+	return filepath.Base(filepath.Dir(directory)) + "-" + filepath.Base(directory)
+}
+
 // formatURL returns the location of the source, or of a copy, in directory.
 func (s Source) formatURL(directory string) string {
-	if s.syntheticQuery != "" {
+	switch {
+	case s.syntheticQuery != "":
 		return "synthetic://" + directory + s.syntheticQuery
+	case s.server != nil && directory == "":
+		return SourceBucketURL
+	case s.server != nil:
+		return "s3://" + formatBucketName(directory) + "/data"
 	}
 	return directory
 }
 
 // CheckCopy fails unless directory holds a complete and identical copy.
 func (s Source) CheckCopy(directory string) error {
+	if s.server != nil {
+		return s.server.checkCopy(formatBucketName(directory), true)
+	}
 	if s.syntheticQuery == "" {
 		return dataset.CompareTrees(s.directory, directory)
 	}
@@ -81,6 +112,9 @@ func (s Source) CheckCopy(directory string) error {
 
 // checkPartialCopy fails if an unfinished copy has an object that differs from the source's.
 func (s Source) checkPartialCopy(directory string) error {
+	if s.server != nil {
+		return s.server.checkCopy(formatBucketName(directory), false)
+	}
 	if s.syntheticQuery == "" {
 		return dataset.ComparePartialTree(s.directory, directory)
 	}

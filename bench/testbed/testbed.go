@@ -32,6 +32,8 @@ type Testbed struct {
 	Directory string
 	Seed      uint64
 	IsVerbose bool
+
+	environment []string
 }
 
 // A Scenario is one benchmark. It returns an error for a wrong copy or bill, and only prints its timings.

@@ -2,8 +2,9 @@
 // any size can span many machines. It shares no code with hopcopy, which makes its report an independent check.
 //
 // The bucket "source" holds the dataset below data/, and any other bucket starts empty. GET /BUCKET?report returns a
-// Report, and GET /?durations a histogram of this server's request durations. On several machines, run one server on
-// each with the same dataset flags, and point -index at one of them; only metadata goes there.
+// Report, GET /?size the dataset's bytes, and GET /?durations a histogram of this server's request durations.
+// On several machines, run one server on each with the same dataset flags, and point -index at one of them;
+// only metadata goes there.
 //
 // It has no rate limits, authentication, server-side copy or chunked encoding, and an object's ETag never changes.
 package main

@@ -76,6 +76,10 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		s.durations.writeJSON(w)
 		return
 	}
+	if r.URL.Query().Has("size") {
+		fmt.Fprint(w, s.data.SumSizes())
+		return
+	}
 	defer s.durations.addRequest(r, time.Now())
 	if err := s.routeRequest(w, r); err != nil && r.Context().Err() == nil {
 		w.WriteHeader(cmp.Or(statusByCode[err.Error()], http.StatusInternalServerError))
