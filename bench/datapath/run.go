@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
+	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
 	"github.com/hopcopy/hopcopy/internal/plan/profile/profiletest"
 	"github.com/hopcopy/hopcopy/test/harness"
@@ -35,21 +36,38 @@ type copyRun struct {
 	environment              []string
 	// processIDs is keyed by role.
 	processIDs map[string]int
-	processes  sync.WaitGroup
+	processes  *sync.WaitGroup
 }
 
 // storeReport is the part of a Report of tlsbuckets that a run needs.
 type storeReport struct {
 	PresentObjects, CorruptObjects, RewrittenObjects, EarlyMarkers, OpenUploads int64
-	PresentBytes, ReceivedBytes                                                 int64
+	PresentBytes, ReceivedBytes, Connections                                    int64
+	// Requests is keyed by an operation, which "data" or "metadata" may follow.
+	Requests map[string]int
+}
+
+// countBilledWrites counts the requests that S3 bills as writes, which include listings.
+func (r storeReport) countBilledWrites() (writeCount int) {
+	for kind, count := range r.Requests {
+		operation, _, _ := strings.Cut(kind, " ")
+		if !slices.Contains([]string{http.MethodGet, http.MethodHead, http.MethodDelete}, operation) {
+			writeCount += count
+		}
+	}
+	return writeCount
 }
 
 func (r *copyRun) formatBucketName(role string) string {
 	return fmt.Sprintf("%s-%d-%d", role, r.objectCount, r.objectBytes)
 }
 
-func (r *copyRun) fetchReport() (report storeReport, _ error) {
-	response, err := http.Get("http://" + r.reportAddress + "/" + r.formatBucketName("copy"))
+func (r *copyRun) fetchReport() (storeReport, error) {
+	return r.fetchBucketReport(r.formatBucketName("copy"))
+}
+
+func (r *copyRun) fetchBucketReport(bucketName string) (report storeReport, _ error) {
+	response, err := http.Get("http://" + r.reportAddress + "/" + bucketName)
 	if err != nil {
 		return report, err
 	}
@@ -100,6 +118,7 @@ func (r *copyRun) startStore(ctx context.Context) error {
 	}, harness.IsolatingEnvironment...)
 	err := r.startServer(ctx, "store", append([]string{
 		r.storeBinary, "-latency", latency.String(), "-stream-rate", harness.FormatNumber(*streamRate),
+		"-throttled-share", harness.FormatNumber(*throttledShare), "-stalled-share", harness.FormatNumber(*stalledShare),
 		fmt.Sprint("-trace-requests=", *isTraced),
 	}, addresses[:4]...)...)
 	startCtx, cancel := context.WithTimeout(ctx, time.Minute)
@@ -113,16 +132,17 @@ func (r *copyRun) startStore(ctx context.Context) error {
 	return err
 }
 
-// startCluster starts a coordinator and one pool host per role, whose rates no machine reaches.
+// startCluster starts a coordinator and one pool host per role.
 func (r *copyRun) startCluster(ctx context.Context) error {
 	roles := []string{"source", "destination"}
 	if *hasRelay {
 		roles = append(roles, "relay")
 	}
+	rate := units.Gbps(*vmGbps)
 	network := profiletest.Mesh{
 		Names:  roles,
-		Region: profile.Region{MaxVMs: 1, VMEgress: 100, VMIngress: 100, VMPrice: 1.5},
-		Link:   profile.Link{RatePerVM: 100, Price: 0.05, RTT: time.Millisecond},
+		Region: profile.Region{MaxVMs: 1, VMEgress: rate, VMIngress: rate, VMPrice: 1.5},
+		Link:   profile.Link{RatePerVM: rate, Price: 0.05, RTT: time.Millisecond},
 		EditLink: func(link *profile.Link) {
 			if *hasRelay && link.Src != "relay" && link.Dst != "relay" {
 				link.RatePerVM = 0
@@ -174,7 +194,7 @@ func (r *copyRun) measureCopy(ctx context.Context, parentDirectory string) (summ
 	if r.directory, err = os.MkdirTemp(parentDirectory, "run-"); err != nil {
 		return "", err
 	}
-	r.processIDs = map[string]int{}
+	r.processIDs, r.processes = map[string]int{}, &sync.WaitGroup{}
 	ctx, cancel := context.WithCancel(ctx)
 	defer r.processes.Wait()
 	defer cancel()
@@ -184,9 +204,9 @@ func (r *copyRun) measureCopy(ctx context.Context, parentDirectory string) (summ
 	if err != nil {
 		return "", err
 	}
-	var output strings.Builder
+	var output, errorOutput strings.Builder
 	command := r.buildCopyCommand(ctx)
-	command.Stdout, command.Stderr = &output, &output
+	command.Stdout, command.Stderr = &output, &errorOutput
 	startTime := time.Now()
 	if err := command.Start(); err != nil {
 		return "", err
@@ -198,12 +218,23 @@ func (r *copyRun) measureCopy(ctx context.Context, parentDirectory string) (summ
 	err = command.Wait()
 	duration, samples := time.Since(startTime), stopSampling()
 	report, reportErr := r.fetchReport()
-	if err = errors.Join(err, reportErr); err != nil {
-		return "", fmt.Errorf("%w: %s", err, &output)
+	workReport, workErr := r.fetchBucketReport("work")
+	if err = errors.Join(err, reportErr, workErr); err != nil {
+		return "", fmt.Errorf("%w: %s%s", err, &output, &errorOutput)
 	}
 	if report.PresentObjects != r.objectCount ||
 		report.CorruptObjects+report.RewrittenObjects+report.EarlyMarkers+report.OpenUploads > 0 {
 		return "", fmt.Errorf("the store reports %+v, expected %d intact objects", report, r.objectCount)
 	}
-	return fmt.Sprintf("%.2f s%s", duration.Seconds(), describeSteadyState(samples, report)), nil
+	summary = fmt.Sprintf("%.2f s", duration.Seconds())
+	if r.tool != rcloneName {
+		var job harness.Job
+		if err := json.Unmarshal([]byte(output.String()), &job); err != nil {
+			return "", fmt.Errorf("decode the output of cp: %w", err)
+		}
+		summary += fmt.Sprintf(" (quoted %.1f s)", job.AdmittedPlan.DurationSeconds)
+	}
+	return fmt.Sprintf("%s, %d billed writes, %d connections%s", summary,
+		report.countBilledWrites()+workReport.countBilledWrites(), report.Connections,
+		describeSteadyState(samples, report)), nil
 }

@@ -20,27 +20,30 @@ const (
 	sampleInterval = 100 * time.Millisecond
 	// The steady state lies between these shares of the bytes, so it omits most first-touch page faults.
 	steadyStartShare, steadyEndShare = 0.2, 0.9
+	// Below maxSmallObjectBytes, CPU time is stated per object.
+	maxSmallObjectBytes = 100_000
 )
 
-// A sample holds cumulative values. cpuTimes is keyed by role.
+// A sample holds cumulative values. The maps are keyed by role.
 type sample struct {
 	time          time.Time
 	receivedBytes units.Bytes
 	cpuTimes      map[string]time.Duration
+	peakRSS       map[string]int64
 }
 
-// sumCPUTime includes the running children of the process, such as the gateway of a pool host.
-func sumCPUTime(processID int) time.Duration {
-	total := harness.ReadCPUTime(processID)
+// listProcessTree returns processID and its running children, such as the gateway of a pool host.
+func listProcessTree(processID int) []int {
+	processIDs := []int{processID}
 	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", processID)) // The pattern is valid.
 	for _, path := range paths {
 		content, _ := os.ReadFile(path) // The thread may have exited.
 		for field := range strings.FieldsSeq(string(content)) {
 			childID, _ := strconv.Atoi(field)
-			total += harness.ReadCPUTime(childID)
+			processIDs = append(processIDs, childID)
 		}
 	}
-	return total
+	return processIDs
 }
 
 func (r *copyRun) startSampling(ctx context.Context) (stop func() []sample) {
@@ -50,9 +53,14 @@ func (r *copyRun) startSampling(ctx context.Context) (stop func() []sample) {
 		var samples []sample
 		for concurrent.Sleep(ctx, sampleInterval) == nil {
 			if report, err := r.fetchReport(); err == nil {
-				added := sample{time.Now(), units.Bytes(report.ReceivedBytes), map[string]time.Duration{}}
-				for role, processID := range r.processIDs {
-					added.cpuTimes[role] = sumCPUTime(processID)
+				added := sample{
+					time.Now(), units.Bytes(report.ReceivedBytes), map[string]time.Duration{}, map[string]int64{},
+				}
+				for role, parentID := range r.processIDs {
+					for _, processID := range listProcessTree(parentID) {
+						added.cpuTimes[role] += harness.ReadCPUTime(processID)
+						added.peakRSS[role] = max(added.peakRSS[role], harness.ReadPeakRSS(processID))
+					}
 				}
 				samples = append(samples, added)
 			}
@@ -77,10 +85,16 @@ func describeSteadyState(samples []sample, final storeReport) string {
 	first, last := samples[0], samples[len(samples)-1]
 	size := last.receivedBytes - first.receivedBytes
 	rate := units.ComputeRate(size, last.time.Sub(first.time))
-	text := fmt.Sprintf(", steady %v and %.0f objects/s, CPU-s/GB", rate,
-		rate.BytesPerSecond()*float64(final.PresentObjects)/float64(final.PresentBytes))
+	objectsPerByte := float64(final.PresentObjects) / float64(final.PresentBytes)
+	text := fmt.Sprintf(", steady %v and %.0f objects/s", rate, rate.BytesPerSecond()*objectsPerByte)
+	unit, unitsPerSecond := "CPU-s/GB", 1/size.Gigabytes()
+	if objectsPerByte > 1.0/maxSmallObjectBytes {
+		unit, unitsPerSecond = "CPU-µs/object", 1e6/(float64(size)*objectsPerByte)
+	}
+	text += "; " + unit + " and peak MiB:"
 	for _, role := range slices.Sorted(maps.Keys(first.cpuTimes)) {
-		text += fmt.Sprintf(" %s %.2f", role, (last.cpuTimes[role]-first.cpuTimes[role]).Seconds()/size.Gigabytes())
+		text += fmt.Sprintf(" %s %.3g %d", role, (last.cpuTimes[role]-first.cpuTimes[role]).Seconds()*unitsPerSecond,
+			last.peakRSS[role]>>20)
 	}
 	return text
 }

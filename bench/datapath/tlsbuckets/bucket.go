@@ -10,6 +10,7 @@ import (
 	"io"
 	"log"
 	"maps"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"slices"
@@ -31,9 +32,10 @@ var (
 	errInvalidPart    = errors.New("InvalidPart")
 	errBadDigest      = errors.New("BadDigest")
 	errNotImplemented = errors.New("NotImplemented")
+	errSlowDown       = errors.New("SlowDown")
 	statusByError     = map[error]int{
 		errNoSuchKey: 404, errNoSuchUpload: 404, errPrecondition: 412, errInvalidPart: 400, errBadDigest: 400,
-		errNotImplemented: 501,
+		errNotImplemented: 501, errSlowDown: 503,
 	}
 )
 
@@ -327,7 +329,7 @@ func serveRequest(w http.ResponseWriter, r *http.Request, handle func(*exchange)
 	if err != nil {
 		_, _ = io.Copy(io.Discard, r.Body)
 		status := cmp.Or(statusByError[err], http.StatusInternalServerError)
-		if status >= 500 && r.Context().Err() == nil {
+		if status >= 500 && err != errSlowDown && r.Context().Err() == nil {
 			log.Printf("%s %s: %v", r.Method, r.URL, err)
 		}
 		x.writeError(status, err)
@@ -349,6 +351,13 @@ func (x *exchange) selectObject(path string) {
 	name, key, _ := strings.Cut(path, "/")
 	x.bucket, x.key = getBucket(name), key
 	time.Sleep(latency)
+	if x.drawFault(stalledShare) {
+		time.Sleep(stallDuration)
+	}
+}
+
+func (x *exchange) drawFault(share float64) bool {
+	return x.bucket.objectCount > 0 && rand.Float64() < share
 }
 
 func (x *exchange) checkETag(current object) error {

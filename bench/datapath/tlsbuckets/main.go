@@ -36,6 +36,11 @@ var (
 	streamRate float64
 )
 
+// throttledShare of the requests get status 503, and stalledShare wait for stallDuration. The work bucket has neither.
+var throttledShare, stalledShare float64
+
+const stallDuration = 10 * time.Second
+
 var (
 	tracesRequests bool
 	startTime      = time.Now()
@@ -143,6 +148,8 @@ func main() {
 	flag.DurationVar(&latency, "latency", 0, "delay of each request")
 	flag.Float64Var(&streamRate, "stream-rate", 0, "bytes per second of one request; 0 is no limit")
 	flag.BoolVar(&tracesRequests, "trace-requests", false, "print the start of every request")
+	flag.Float64Var(&throttledShare, "throttled-share", 0, "share of the S3 requests that get status 503")
+	flag.Float64Var(&stalledShare, "stalled-share", 0, "share of the requests that stall for 10 s")
 	flag.Parse()
 	if flag.NArg() != 4 {
 		log.Fatalf("%d addresses, expected those of the reports (HTTP), S3, Cloud Storage and Azure", flag.NArg())

@@ -48,6 +48,8 @@ func handleS3(x *exchange) error {
 	x.selectObject(x.request.URL.Path[1:])
 	method, uploadID := x.request.Method, x.query.Get("uploadId")
 	switch {
+	case x.drawFault(throttledShare):
+		return errSlowDown
 	case x.key == "" && x.query.Has("uploads"):
 		return x.sendText([]byte("<ListMultipartUploadsResult><IsTruncated>false</IsTruncated></ListMultipartUploadsResult>"))
 	case x.key == "" && method == http.MethodGet:
