@@ -27,7 +27,7 @@ func NewTLSClient(ctx context.Context, conn *net.TCPConn, config *tls.Config) (n
 	if err != nil {
 		return nil, err
 	}
-	lower := &recordBatcher{Conn: conn, socket: socket}
+	lower := &recordBatcher{Conn: conn, socket: socket, stream: NewStream(conn)}
 	secured := tls.Client(lower, config)
 	return &batchingTLSConn{secured, lower}, secured.HandshakeContext(ctx)
 }
@@ -58,6 +58,7 @@ func (c *batchingTLSConn) Close() error { return c.lower.Close() }
 type recordBatcher struct {
 	net.Conn
 	socket syscall.RawConn
+	stream Stream
 	// unread is the end of readMemory.
 	unread     []byte
 	readMemory *buffer.Buffer
@@ -110,7 +111,7 @@ func (b *recordBatcher) Write(record []byte) (int, error) {
 	b.writeMutex.Lock()
 	defer b.writeMutex.Unlock()
 	if b.batch == nil {
-		return b.Conn.Write(record)
+		return b.stream.WriteBuffers(net.Buffers{record})
 	}
 	b.batch = append(b.batch, record...)
 	return len(record), nil
@@ -127,7 +128,7 @@ func (b *recordBatcher) writeBatch(secured io.Writer, content []byte) error {
 	b.writeMutex.Lock()
 	defer b.writeMutex.Unlock()
 	if err == nil {
-		_, err = b.Conn.Write(b.batch)
+		_, err = b.stream.WriteBuffers(net.Buffers{b.batch})
 	}
 	b.batch = nil
 	return err
