@@ -79,7 +79,7 @@ func runRound(ctx context.Context, bed *testbed.Testbed, template copyRun) error
 	name := fmt.Sprintf("%dx%d to %s", template.objectCount, template.objectBytes, template.scheme)
 	return pipeline.VisitIndexes(ctx, len(tools), workerCount, func(ctx context.Context, index int) error {
 		run := template
-		run.tool = tools[index]
+		run.tool, run.isVerbose = tools[index], bed.IsVerbose
 		summary, err := run.measureCopy(ctx, bed.Directory)
 		if err != nil {
 			return fmt.Errorf("%s, %s: %w", name, run.tool, err)

@@ -31,6 +31,7 @@ const (
 type copyRun struct {
 	dataset
 	tool, storeBinary, scheme string
+	isVerbose                 bool
 
 	directory, reportAddress string
 	environment              []string
@@ -231,6 +232,9 @@ func (r *copyRun) measureCopy(ctx context.Context, parentDirectory string) (summ
 		var job harness.Job
 		if err := json.Unmarshal([]byte(output.String()), &job); err != nil {
 			return "", fmt.Errorf("decode the output of cp: %w", err)
+		}
+		if r.isVerbose {
+			printHistory(job, samples)
 		}
 		summary += fmt.Sprintf(" (quoted %.1f s)", job.AdmittedPlan.DurationSeconds)
 	}

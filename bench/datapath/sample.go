@@ -98,3 +98,16 @@ func describeSteadyState(samples []sample, final storeReport) string {
 	}
 	return text
 }
+
+func printHistory(job harness.Job, samples []sample) {
+	for _, event := range job.Events {
+		fmt.Printf("%s %s: %s\n", event.Time, event.Kind, event.Message)
+	}
+	var megabytes []float64
+	var previous units.Bytes
+	for second := range slices.Chunk(samples, int(time.Second/sampleInterval)) {
+		total := second[len(second)-1].receivedBytes
+		megabytes, previous = append(megabytes, 1000*(total-previous).Gigabytes()), total
+	}
+	fmt.Printf("MB received in each second: %.1f\n", megabytes)
+}
