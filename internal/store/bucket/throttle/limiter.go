@@ -30,6 +30,8 @@ const (
 	minReducibleConcurrency = 2
 	// minRoundSize keeps one throttled response from being a large share.
 	minRoundSize = 16
+	// Below a mean of lightConcurrency requests, the first decrease needs minRoundSize throttled responses.
+	lightConcurrency = 8
 	// The limit doubles per round until its first decrease. After that it grows by growthIncrement, and by a share that
 	// rises by growthStep with each round, up to laterGrowthShare.
 	initialGrowthShare = 1
@@ -163,7 +165,7 @@ func (l *limiter) recordResponse(now time.Time, latency time.Duration, isThrottl
 	case !isProbe && l.baseline > 0 && now.After(l.baselineExpiry):
 		l.sufficientLimit = 0
 		l.startProbe(now, computeProbeLoad(l.baseline))
-	case !isProbe && l.isRoundComplete():
+	case !isProbe && l.isRoundComplete() && !l.awaitsFirstEvidence(now):
 		l.finishRound(now)
 	default:
 		return
@@ -178,6 +180,13 @@ func (l *limiter) isRoundComplete() bool {
 	size := getSampleSize(l.baseline)
 	return l.hasCollapsed() || l.round.responseCount >= size ||
 		float64(l.round.throttledCount) >= minRoundSize+l.baseline*float64(size)
+}
+
+// awaitsFirstEvidence keeps a few errors among a job's first requests from dropping a limit that its data will need.
+func (l *limiter) awaitsFirstEvidence(now time.Time) bool {
+	return l.growthShare == initialGrowthShare && 2*float64(l.round.maxBusyCount) < l.limit &&
+		l.round.computeMeanConcurrency(now) < lightConcurrency &&
+		l.round.throttledCount > 0 && l.round.throttledCount < minRoundSize && l.round.getThrottledShare() < overloadShare
 }
 
 func (l *limiter) finishRound(now time.Time) {

@@ -24,6 +24,8 @@ type loadScenario struct {
 	// gatewayCount gateways, by default one, start at intervals of startInterval, with senderCount senders each.
 	gatewayCount, senderCount int
 	startInterval             time.Duration
+	// startSenderCount of a gateway's senders run from its start, and the others from warmupDuration. Zero means all.
+	startSenderCount int
 	// Responses are counted for duration, by default three minutes, after warmupDuration.
 	warmupDuration, duration time.Duration
 	seed                     uint64
@@ -88,7 +90,12 @@ func (s loadScenario) measureLoad(t *testing.T) (efficiency, throttledShare floa
 		for gatewayIndex := range gatewayCount {
 			gateway := New()
 			for index := range s.senderCount {
-				senders.Go(func() { runSender(gateway, newSender(s.seed, gatewayIndex*s.senderCount+index)) })
+				senders.Go(func() {
+					if s.startSenderCount > 0 && index >= s.startSenderCount {
+						time.Sleep(time.Until(startTime.Add(s.warmupDuration)))
+					}
+					runSender(gateway, newSender(s.seed, gatewayIndex*s.senderCount+index))
+				})
 			}
 			time.Sleep(s.startInterval)
 		}

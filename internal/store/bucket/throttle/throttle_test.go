@@ -84,6 +84,17 @@ func TestErrorsThatAreIndependentOfTheLoadKeepTheRate(t *testing.T) {
 	}
 }
 
+func TestErrorsAmongTheFirstRequestsKeepTheLaterRate(t *testing.T) {
+	for seed := range uint64(24) {
+		scenario := loadScenario{
+			latency: 100 * time.Millisecond, errorShare: 0.1, senderCount: 200, startSenderCount: 6,
+			warmupDuration: time.Second, duration: 2 * time.Second, seed: seed,
+		}
+		efficiency, _ := scenario.measureLoad(t)
+		require.Greater(t, efficiency, 0.4, "seed %d", seed)
+	}
+}
+
 func TestOverloadedBucketThrottlesFewRequests(t *testing.T) {
 	const millisecond = time.Millisecond
 	for name, scenario := range map[string]loadScenario{
