@@ -113,7 +113,10 @@ func (r *copyRun) startStore(ctx context.Context) error {
 		"AWS_SECRET_ACCESS_KEY=test",
 		"AWS_REGION=us-east-1",
 		"STORAGE_EMULATOR_HOST=https://" + addresses[2],
-		"AZURE_STORAGE_CONNECTION_STRING=AccountName=bench;AccountKey=dGVzdA==;BlobEndpoint=https://" + addresses[3] + "/bench",
+		// With ".blob." in its endpoint, the server gets Azure's checksums. The region prevents a lookup of the account.
+		"AZURE_STORAGE_CONNECTION_STRING=AccountName=bench;AccountKey=dGVzdA==;BlobEndpoint=https://" + addresses[3] +
+			"/bench.blob.test",
+		"AZURE_STORAGE_REGION=destination",
 		"HOPCOPY_SERVER=" + addresses[4],
 		"RCLONE_S3_ENDPOINT=https://" + addresses[1],
 	}, harness.IsolatingEnvironment...)

@@ -15,7 +15,7 @@ var azureCodes = map[error]string{
 }
 
 // handleAzure serves the requests of a destination at /ACCOUNT/CONTAINER/BLOB.
-// It returns a request's Content-MD5 without computing it; the Report still checks the content.
+// It returns a request's MD5 or CRC64 without computing it; the Report still checks the content.
 func handleAzure(x *exchange) error {
 	x.writeError = func(status int, err error) {
 		x.Header().Set("X-Ms-Error-Code", cmp.Or(azureCodes[err], err.Error()))
@@ -78,8 +78,10 @@ func putAzureContent(x *exchange, component string) (err error) {
 	if err != nil {
 		return err
 	}
-	if sum := x.request.Header.Get("Content-MD5"); sum != "" {
-		x.Header().Set("Content-MD5", sum)
+	for _, name := range []string{"Content-MD5", "X-Ms-Content-Crc64"} {
+		if sum := x.request.Header.Get(name); sum != "" {
+			x.Header().Set(name, sum)
+		}
 	}
 	x.Header().Set("ETag", `"`+o.formatETag()+`"`)
 	x.WriteHeader(http.StatusCreated)

@@ -389,8 +389,8 @@ func (x *exchange) readContent(body io.Reader) (result object, err error) {
 		if isStored = isStored && result.size <= maxStoredSize && x.request.ContentLength <= maxStoredSize; isStored {
 			result.content = append(result.content, block...)
 		} else {
+			x.bucket.receivedBytes.Add(int64(len(result.content) + size))
 			result.content = nil
-			x.bucket.receivedBytes.Add(int64(size))
 		}
 		limitRate(startTime, result.size)
 	}
