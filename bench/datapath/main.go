@@ -15,9 +15,13 @@ import (
 )
 
 var (
-	datasetList    = flag.String("datasets", "5x2000000000,2500x4000000,120000x4096", "COUNTxBYTES, comma-separated")
-	schemeList     = flag.String("to", "s3", "destination schemes among s3, gs and az; the source is s3")
-	toolList       = flag.String("others", "", "further builds of hopcopy, or rclone, to time alternately, space-separated")
+	datasetList = flag.String("datasets", "5x2000000000,2500x4000000,120000x4096", "COUNTxBYTES, comma-separated")
+	schemeList  = flag.String("to", "s3", "destination schemes among s3, gs and az; the source is s3")
+	toolList    = flag.String(
+		"others",
+		"",
+		"further builds of hopcopy, or rclone, to time alternately, space-separated",
+	)
 	runCount       = flag.Int("runs", 3, "runs of each tool")
 	hasRelay       = flag.Bool("relay", false, "send through a relay")
 	latency        = flag.Duration("latency", 0, "delay of each store request")

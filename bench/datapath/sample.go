@@ -62,6 +62,11 @@ func (r *copyRun) startSampling(ctx context.Context) (stop func() []sample) {
 						added.peakRSS[role] = max(added.peakRSS[role], harness.ReadPeakRSS(processID))
 					}
 				}
+				if len(samples) > 0 {
+					for role, previous := range samples[len(samples)-1].cpuTimes {
+						added.cpuTimes[role] = max(added.cpuTimes[role], previous) // A gateway may have exited.
+					}
+				}
 				samples = append(samples, added)
 			}
 		}

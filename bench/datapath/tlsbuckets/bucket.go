@@ -329,7 +329,7 @@ func serveRequest(w http.ResponseWriter, r *http.Request, handle func(*exchange)
 	if err != nil {
 		_, _ = io.Copy(io.Discard, r.Body)
 		status := cmp.Or(statusByError[err], http.StatusInternalServerError)
-		if status >= 500 && err != errSlowDown && r.Context().Err() == nil {
+		if status >= 500 && !errors.Is(err, errSlowDown) && r.Context().Err() == nil {
 			log.Printf("%s %s: %v", r.Method, r.URL, err)
 		}
 		x.writeError(status, err)
