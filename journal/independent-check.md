@@ -766,6 +766,7 @@ These describe 69726324.
 
 1. **A running source gateway writes to the mount point of an unmounted work store**, in all five trials with a real unmount. It wrote up to 124 files there: a new manifest and the sender's records.
    After the remount the job ended with right copies and counts, but `history` showed up to 131 of 500 verified copies as `unconfirmed_copy`, and 22 of 100 deletions as `unconfirmed_deletion`.
+   [Fixed](work-store-identity.md#gateways-wrote-to-the-mount-point); the same script then passed.
 2. **A healed link can stay the reported bottleneck.** With one destination, `link_recovered` came within 5 s. With two direct destinations the link is planned at half of its estimate,
    so it must deliver 97% of that plan in three consecutive windows. That took 20, 85 and 218 s, while the job ran near its plan. The load may have contributed.
    There was no event after a restart of the coordinator, or for a link that the plan no longer used; the bottleneck was right in both.

@@ -47,3 +47,19 @@ also no longer writes its final mark again. With 50,000 finished jobs, a new job
 A new leader forfeited the amount of a job's last issued mark even if the work store had none. In a bucket that amount is at least the price of 2,000 marks,
 which was the whole cap of a $0.02 job. A store with its identity cannot be hiding the mark, so such a job now forfeits only the requests
 that it can have attempted. A crash without gateways after the first mark still forfeits that step.
+
+## Gateways wrote to the mount point
+
+Only the coordinators checked the identity, and only before a write. With the store unmounted for 15 s, a source gateway wrote up to 124 manifests and
+records to the mount point in five of five trials, and `history` later showed verified copies as unconfirmed. A read there also passed for a lost manifest.
+
+| Option | Result |
+|---|---|
+| Wrap the gateway's store as the coordinator's was: read the identity, then write | Rejected: a write is about ten system calls, and an unmount between the check and any of them still lands on the mount point |
+| Pin the mount, as for a source or a destination | Rejected: a gateway that starts during the unmount pins the wrong one, and a renamed directory has the same mount |
+| Keep a descriptor of the root | Rejected: it blocks `umount`, and does not follow a remount |
+| Read the identity through each descriptor of the root, before that descriptor is used | Chosen (`store.RootCheck`). It covers reads and listings too, and such a store never creates its root. It costs four system calls for each open of the root |
+
+A gateway retries the error for 30 s like any transient one, and then reports an outage. It accepts an identity with a later loss, as the coordinators do.
+A coordinator ends its term, and a command fails at once. The trial now passes with an empty mount point.
+A gateway that starts on a pool host without the mount, after another has found the store, still pauses the job as "not shared", but no longer writes there.

@@ -16,8 +16,8 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/cli/render"
 	"github.com/hopcopy/hopcopy/internal/cli/report"
-	"github.com/hopcopy/hopcopy/internal/coordinator/workstore"
 	"github.com/hopcopy/hopcopy/internal/job/history"
+	"github.com/hopcopy/hopcopy/internal/job/workstore"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
@@ -116,11 +116,14 @@ func (o *globalOptions) listWorkStoreURLs(command *cobra.Command) ([]string, err
 // openRecordStore fails for a location that is neither a work store nor an export. An unmounted one would otherwise
 // show that nobody has received anything.
 func (o *globalOptions) openRecordStore(ctx context.Context, url string) (store.Store, error) {
-	_, work, err := o.openLocation(ctx, url)
+	location, work, err := o.openLocation(ctx, url)
 	if err != nil {
 		return nil, fmt.Errorf("open the work store %q: %w", url, err)
 	}
-	if _, err = workstore.ReadIdentity(ctx, work, url); errors.Is(err, workstore.ErrNoIdentity) {
+	identity, err := workstore.ReadIdentity(ctx, work, url)
+	if err == nil {
+		return workstore.Pin(ctx, work, location.GetUrl(), identity, func(error) {})
+	} else if errors.Is(err, workstore.ErrNoIdentity) {
 		var isExport bool
 		if isExport, err = history.HasFiles(ctx, work); err == nil && !isExport {
 			err = fmt.Errorf("%q is neither a work store nor an exported history; check --state-dir, --work-store and its mount",

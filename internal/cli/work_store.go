@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hopcopy/hopcopy/internal/coordinator/workstore"
 	jobspec "github.com/hopcopy/hopcopy/internal/job/spec"
+	"github.com/hopcopy/hopcopy/internal/job/workstore"
 )
 
 func newWorkStoreCommand(options *globalOptions) *cobra.Command {

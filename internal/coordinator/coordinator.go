@@ -17,8 +17,8 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/coordinator/consensus/replicated"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
-	"github.com/hopcopy/hopcopy/internal/coordinator/workstore"
 	"github.com/hopcopy/hopcopy/internal/job/remote"
+	"github.com/hopcopy/hopcopy/internal/job/workstore"
 	"github.com/hopcopy/hopcopy/internal/pki"
 	"github.com/hopcopy/hopcopy/internal/provision"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -122,10 +122,14 @@ func (c *Coordinator) ProbeDependencies(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	defer work.Close()
-	if err := c.probeIdentity(ctx, work); err != nil {
+	identity, err := c.probeIdentity(ctx, work)
+	if err != nil {
+		return errors.Join(err, work.Close())
+	}
+	if work.Store, err = workstore.Pin(ctx, work.Store, c.config.Machine.WorkStoreURL, identity, func(error) {}); err != nil {
 		return err
 	}
+	defer work.Close()
 	claim := workStoreClaim{work: work, clusterID: c.config.Authority.DeriveClusterID()}
 	if _, err := claim.listSequences(ctx); err != nil {
 		return err

@@ -5,14 +5,12 @@ import (
 	"errors"
 
 	"github.com/hopcopy/hopcopy/internal/coordinator/consensus/replicated"
-	"github.com/hopcopy/hopcopy/internal/coordinator/workstore"
+	"github.com/hopcopy/hopcopy/internal/job/workstore"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 )
 
 // workStoreIdentityKey holds, in the replicated state, the identity of the work store that the last term used.
 const workStoreIdentityKey = "work-store-identity"
-
-var errIdentityChanged = errors.New("the identity of the work store has changed during this term")
 
 // loadRecordedIdentity returns the zero value if no term has recorded an identity.
 func loadRecordedIdentity(ctx context.Context, term replicated.Term) (recorded workstore.Identity, _ error) {
@@ -45,7 +43,7 @@ func resolveIdentity(
 	return identity, identity.CheckAgainst(recorded, url)
 }
 
-// bindWorkStore records the work store's identity. From then on, a write to a directory without it ends the term.
+// bindWorkStore records the work store's identity. From then on, an access to a directory without it ends the term.
 func (l *leader) bindWorkStore() error {
 	recorded, err := loadRecordedIdentity(l.ctx, l.term)
 	if err != nil {
@@ -56,32 +54,30 @@ func (l *leader) bindWorkStore() error {
 		return err
 	}
 	l.config.Machine.WorkStoreLossUnixNanos = identity.LossUnixNanos
-	url, unguarded := l.config.Machine.WorkStoreURL, l.work
-	l.work.Store = workstore.GuardDirectory(unguarded.Store, url, func(ctx context.Context) error {
-		present, err := workstore.ReadIdentity(ctx, unguarded, url)
-		if err == nil && present != identity {
-			err = errIdentityChanged
+	pinned, err := workstore.Pin(l.ctx, l.work.Store, l.config.Machine.WorkStoreURL, identity, func(cause error) {
+		if errors.Is(cause, workstore.ErrNoIdentity) || errors.Is(cause, workstore.ErrIdentityChanged) {
+			l.cancel(cause)
 		}
-		if errors.Is(err, workstore.ErrNoIdentity) || errors.Is(err, errIdentityChanged) {
-			l.cancel(err)
-		}
-		return err
 	})
+	if err != nil {
+		return err
+	}
+	l.work.Store = pinned
 	if identity == recorded {
 		return nil
 	}
 	return l.term.CommitWrites(l.ctx, []replicated.Write{{Key: workStoreIdentityKey, Value: identity.Encode()}})
 }
 
-// probeIdentity fails unless a term of this coordinator would accept work.
-func (c *Coordinator) probeIdentity(ctx context.Context, work workStore) error {
+// probeIdentity returns the identity of work if a term of this coordinator would accept it.
+func (c *Coordinator) probeIdentity(ctx context.Context, work workStore) (workstore.Identity, error) {
 	var recorded workstore.Identity
 	value, err := c.config.ReadLocalValue(ctx, workStoreIdentityKey)
 	if err == nil && value != nil {
 		recorded, err = workstore.DecodeIdentity(value)
 	}
-	if err == nil {
-		_, err = resolveIdentity(ctx, c.config, work, recorded)
+	if err != nil {
+		return workstore.Identity{}, err
 	}
-	return err
+	return resolveIdentity(ctx, c.config, work, recorded)
 }

@@ -37,7 +37,7 @@ func (f *storeFaults) openStore(ctx context.Context, url string, options store.O
 	if f.hasPlainStores {
 		return backend.Open(ctx, url, options)
 	}
-	inner, err := backend.Open(ctx, url, store.Options{})
+	inner, err := backend.Open(ctx, url, store.Options{RootCheck: options.RootCheck})
 	if err != nil {
 		return nil, err
 	}

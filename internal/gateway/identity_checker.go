@@ -10,6 +10,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/job/identity"
 	jobspec "github.com/hopcopy/hopcopy/internal/job/spec"
+	"github.com/hopcopy/hopcopy/internal/job/workstore"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -43,10 +44,8 @@ func (c *identityChecker) checkStoreIdentity(assignment *wire.Assignment, url st
 		}
 		storeIdentity, err = identity.IdentifySource(spec.GetSource(), opened)
 	case isSourceRegion && url == assignment.GetWorkStoreUrl():
-		if !c.identities.isPinned(key) {
-			if err := identity.CheckWorkStoreClaim(url, c.config.AdvertiseAddress); err != nil {
-				return err
-			}
+		if err := c.checkWorkStoreMount(url, key); err != nil {
+			return err
 		}
 		storeIdentity, err = identity.IdentifyWorkStore(c.ctx, opened, jobID)
 	default:
@@ -62,6 +61,18 @@ func (c *identityChecker) checkStoreIdentity(assignment *wire.Assignment, url st
 		return err
 	}
 	return c.requireIdentity(url, storeIdentity)
+}
+
+// checkWorkStoreMount fails without a retry on a host that lacks the work store at url, whose identity has key.
+// If an earlier gateway of the job has found it, the host is misconfigured, and the job pauses.
+func (c *identityChecker) checkWorkStoreMount(url string, key uint64) error {
+	switch {
+	case !c.identities.isPinned(key):
+		return identity.CheckWorkStoreClaim(url, c.config.AdvertiseAddress)
+	case workstore.IsBareDirectory(url):
+		return fmt.Errorf("%w: %s", store.ErrUnavailable, identity.DescribeMismatch(url, c.config.AdvertiseAddress))
+	}
+	return nil
 }
 
 // checkMountIdentity replaces checkStoreIdentity where all gateways run on one machine. A gateway that starts while

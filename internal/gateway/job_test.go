@@ -21,6 +21,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/dataplane/chunk"
 	"github.com/hopcopy/hopcopy/internal/dataplane/transport"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
+	"github.com/hopcopy/hopcopy/internal/job/workstore"
 	"github.com/hopcopy/hopcopy/internal/pki"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/backend"
@@ -81,7 +82,15 @@ func createJob(t testing.TB) *testJob {
 		Spec: spec, JobKey: make([]byte, chunk.KeySize), WorkStoreUrl: t.TempDir(),
 		ChunkBytes: chunkBytes, BufferBytes: 32 << 20, WriteRequestPrice: 5000, ReadRequestPrice: 400,
 	}
+	j.loseWorkStore()
 	return j
+}
+
+// loseWorkStore replaces the work store by an empty one, as `work-store init --lost` does.
+func (j *testJob) loseWorkStore() {
+	require.NoError(j.t, os.RemoveAll(j.assignment.GetWorkStoreUrl()))
+	_, err := workstore.Initialize(j.t.Context(), j.assignment.GetWorkStoreUrl(), true)
+	require.NoError(j.t, err)
 }
 
 func startJob(t *testing.T) *testJob {

@@ -245,7 +245,7 @@ func TestLostManifestAndReceiptsAreRebuiltWithoutResending(t *testing.T) {
 	j.writeSource("object", 3*chunkBytes)
 	segments := j.listSegments()
 	totals := j.transferSegments(segments, false)
-	require.NoError(t, os.RemoveAll(j.assignment.GetWorkStoreUrl()))
+	j.loseWorkStore()
 	j.requireOutcome(outcomeStateLost, j.awaitResult("source", j.startSegment(segments[0], true, "")))
 	require.NoError(t, os.RemoveAll(filepath.Join(j.destinationDirectories[0], store.MetadataDirectory)))
 	j.requireOutcome(outcomeStateLost, j.finishDestination(0, totals))
@@ -289,7 +289,7 @@ func TestOverwriteWithoutAReceiptVerifiesAfterTheSourceDeletesTheKey(t *testing.
 	}
 	require.Contains(t, j.transferSegments(segments, true).failures, "deleted")
 
-	require.NoError(t, os.RemoveAll(j.assignment.GetWorkStoreUrl())) // The next pass stands for another job.
+	j.loseWorkStore() // The next pass stands for another job.
 	j.startPass(3)
 	j.requireCompleteCopy(j.transferSegments(j.listSegments(), false))
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/job/remote"
 	"github.com/hopcopy/hopcopy/internal/job/selection"
 	jobspec "github.com/hopcopy/hopcopy/internal/job/spec"
+	"github.com/hopcopy/hopcopy/internal/job/workstore"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/local"
 	"github.com/hopcopy/hopcopy/internal/store/retry"
@@ -53,6 +54,9 @@ func (o *storeOpener) prepareStore(location *hopcopyv1.Location) func() (store.S
 	options.RequiresParent = history != nil
 	options.Warn = o.warnings.addWarning
 	options.IsExcluded = o.compileExclusion(location)
+	if url == o.assignment.GetWorkStoreUrl() {
+		options.RootCheck = workstore.NewRootCheck(url)
+	}
 	return concurrent.CacheSuccess(func() (store.Store, error) {
 		// The mount is pinned first, so that the store can use no other directory than the one that passes the checks.
 		var err error

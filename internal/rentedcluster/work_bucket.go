@@ -11,7 +11,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/config"
 	"github.com/hopcopy/hopcopy/internal/coordinator"
-	"github.com/hopcopy/hopcopy/internal/coordinator/workstore"
+	"github.com/hopcopy/hopcopy/internal/job/workstore"
 	"github.com/hopcopy/hopcopy/internal/provision/cloud"
 	"github.com/hopcopy/hopcopy/internal/provision/providers"
 	"github.com/hopcopy/hopcopy/internal/store"

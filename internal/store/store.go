@@ -264,6 +264,8 @@ type Options struct {
 	RequiresParent bool
 	// Mount, unless it is zero, is the only mount on which the root of a directory may be used.
 	Mount Mount
+	// RootCheck may be nil.
+	RootCheck *RootCheck
 	// Warn, if set, receives what the user should know about a store that works. It may be called concurrently.
 	Warn func(message string)
 }

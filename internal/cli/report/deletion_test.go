@@ -10,6 +10,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/job/shard"
+	"github.com/hopcopy/hopcopy/internal/job/workstore"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/backend"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -28,7 +29,9 @@ func reportSecondPass(t *testing.T, selected *hopcopyv1.Selection, run receipt.R
 		t.Cleanup(func() { opened.Close() })
 		return opened
 	}
-	_, err := manifest.WriteSegment(t.Context(), openStore(job.WorkStoreUrl), job.Id, 2, 0, shard.Attempt{}.Encode(0),
+	_, err := workstore.Initialize(t.Context(), job.WorkStoreUrl, false)
+	require.NoError(t, err)
+	_, err = manifest.WriteSegment(t.Context(), openStore(job.WorkStoreUrl), job.Id, 2, 0, shard.Attempt{}.Encode(0),
 		manifest.Segment{Entries: entries})
 	require.NoError(t, err)
 	id := receipt.FileID{JobID: job.Id, Pass: &wire.Pass{Number: 1}, Run: run}

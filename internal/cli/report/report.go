@@ -22,6 +22,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/job/migration"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/job/remote"
+	"github.com/hopcopy/hopcopy/internal/job/workstore"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
@@ -104,7 +105,11 @@ func OpenWorkStore(ctx context.Context, job *hopcopyv1.Job, remotes remote.File)
 	if err := remotes.ResolveLocation(ctx, location); err != nil {
 		return nil, err
 	}
-	return remotes.OpenStore(ctx, location, "")
+	work, err := remotes.OpenStore(ctx, location, "")
+	if err != nil {
+		return nil, err
+	}
+	return workstore.PinCurrent(ctx, work, location.GetUrl())
 }
 
 // StreamResults streams, for each object of job, its results at the destinations with the given indexes.

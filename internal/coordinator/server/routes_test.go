@@ -24,7 +24,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/coordinator"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
-	"github.com/hopcopy/hopcopy/internal/coordinator/workstore"
+	"github.com/hopcopy/hopcopy/internal/job/workstore"
 	"github.com/hopcopy/hopcopy/internal/pki"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
 	"github.com/hopcopy/hopcopy/internal/provision/pool"

@@ -12,10 +12,9 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"github.com/hopcopy/hopcopy/internal/coordinator/workstore"
+	"github.com/hopcopy/hopcopy/internal/job/workstore"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/backend"
-	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 )
 
 // A tokenSalt is "SEQUENCE.RANDOM". It is empty before the first rotation, and has no sequence if release 36b45491
@@ -53,12 +52,10 @@ func (s *savedSalt) readSalt(ctx context.Context) (tokenSalt, error) {
 // openWorkStore fails for a directory without an identity, which may be the mount point of one that has a salt.
 func (s *savedSalt) openWorkStore(ctx context.Context) (store.Store, error) {
 	work, err := backend.Open(ctx, s.workStoreURL, store.Options{})
-	if _, isDirectory := storeurl.GetDirectory(s.workStoreURL); isDirectory && err == nil {
-		if _, err := workstore.ReadIdentity(ctx, work, s.workStoreURL); err != nil {
-			return nil, errors.Join(err, work.Close())
-		}
+	if err != nil {
+		return nil, err
 	}
-	return work, err
+	return workstore.PinCurrent(ctx, work, s.workStoreURL)
 }
 
 // refreshSalt is loadSalt with one read for all concurrent callers, and with saltRefreshTimeout.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/hopcopy/hopcopy/internal/coordinator/workstore"
+	"github.com/hopcopy/hopcopy/internal/job/workstore"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 

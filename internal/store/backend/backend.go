@@ -146,6 +146,7 @@ func openDirectory(path string, syncMode local.SyncMode, options store.Options) 
 	directory.IsSentinel = options.IsSentinel
 	directory.IsDestination = options.IsDestination
 	directory.IsExcluded = options.IsExcluded
+	directory.RootCheck = options.RootCheck
 	if options.Mount != (store.Mount{}) {
 		directory.PinMount(options.Mount)
 	}

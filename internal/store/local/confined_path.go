@@ -203,13 +203,14 @@ func (t *directoryTree) syncConfinedPath(path string) (err error) {
 		file, err = t.openFile(path, unix.O_RDONLY, 0)
 	} else {
 		file, err = os.OpenFile(path, directoryFlags, 0)
+		err = t.convertRootError(err)
 	}
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	if path == t.root {
-		if err := t.mounts.checkRoot(int(file.Fd())); err != nil {
+		if err := t.checkRoot(int(file.Fd())); err != nil {
 			return err
 		}
 	}

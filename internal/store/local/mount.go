@@ -284,9 +284,9 @@ func (t *directoryTree) openBase(flags int) (int, error) {
 		fd, err = unix.Open(t.getBase(), flags|directoryFlags, 0)
 	}
 	if err != nil {
-		return -1, err
+		return -1, t.convertRootError(err)
 	}
-	if err := t.mounts.checkRoot(fd); err != nil {
+	if err := t.checkRoot(fd); err != nil {
 		unix.Close(fd)
 		return -1, err
 	}

@@ -43,6 +43,7 @@ type directoryTree struct {
 	// The exported fields are those of store.Options. They may be set before the first call.
 	RequiresParent, FollowsLinks, IsSource, IsDestination bool
 	IsExcluded                                            func(prefix string) bool
+	RootCheck                                             *store.RootCheck
 
 	root string
 	// rootPrefix is the end of root, with a final "/", in which no symbolic link is followed. OpenBelow sets it.
@@ -169,10 +170,12 @@ func (t *directoryTree) checkDirectory(relativePath string) error {
 	return unix.Close(fd)
 }
 
-// createDirectory creates the root durably, and relativePath without syncing it.
+// createDirectory creates the root durably, unless RootCheck is set, and relativePath without syncing it.
 func (t *directoryTree) createDirectory(relativePath string) error {
-	if err := t.createDurableDirectory(t.getBase()); err != nil {
-		return err
+	if t.RootCheck == nil {
+		if err := t.createDurableDirectory(t.getBase()); err != nil {
+			return err
+		}
 	}
 	fd, err := t.openDirectory(relativePath, true)
 	if err != nil {

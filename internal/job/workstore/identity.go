@@ -78,11 +78,17 @@ func DecodeIdentity(encoded []byte) (decoded Identity, _ error) {
 // ReadIdentity returns the identity of work, the store at url, or ErrNoIdentity.
 func ReadIdentity(ctx context.Context, work store.Metadata, url string) (Identity, error) {
 	encoded, err := work.ReadMetadata(ctx, IdentityName)
-	if errors.Is(err, store.ErrNotFound) {
+	if err != nil && !errors.Is(err, store.ErrNotFound) {
+		return Identity{}, fmt.Errorf("read the identity of the work store %q: %w", url, err)
+	}
+	return parseIdentityFile(url, encoded, err == nil)
+}
+
+// parseIdentityFile is DecodeIdentity with errors that state the remedy for the store at url.
+func parseIdentityFile(url string, encoded []byte, isFound bool) (Identity, error) {
+	if !isFound {
 		return Identity{}, fmt.Errorf("%q has %w; %s; if it is new or from an earlier release, run "+
 			"'hopcopy work-store init %[1]s'; add --lost only if it is lost or restored", url, ErrNoIdentity, describeRemedy(url))
-	} else if err != nil {
-		return Identity{}, fmt.Errorf("read the identity of the work store %q: %w", url, err)
 	}
 	identity, err := DecodeIdentity(encoded)
 	if errors.Is(err, errCorruptIdentity) {
