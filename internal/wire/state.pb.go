@@ -1247,8 +1247,9 @@ func (x *Separation) GetLastRevokedTaskId() uint64 {
 
 // ControlRecord is the controller's state. A job that lacks it is planned again.
 type ControlRecord struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Links []*LinkEstimate        `protobuf:"bytes,1,rep,name=links,proto3" json:"links,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Links     []*LinkEstimate        `protobuf:"bytes,1,rep,name=links,proto3" json:"links,omitempty"`
+	SlowLinks []*SlowLink            `protobuf:"bytes,9,rep,name=slow_links,json=slowLinks,proto3" json:"slow_links,omitempty"`
 	// Egress and VM cost per wire GB: of the plan, of the cheapest plan, and of the cheapest plan around the present faults.
 	PlannedUsdPerGb  float64 `protobuf:"fixed64,2,opt,name=planned_usd_per_gb,json=plannedUsdPerGb,proto3" json:"planned_usd_per_gb,omitempty"`
 	CheapestUsdPerGb float64 `protobuf:"fixed64,3,opt,name=cheapest_usd_per_gb,json=cheapestUsdPerGb,proto3" json:"cheapest_usd_per_gb,omitempty"`
@@ -1295,6 +1296,13 @@ func (*ControlRecord) Descriptor() ([]byte, []int) {
 func (x *ControlRecord) GetLinks() []*LinkEstimate {
 	if x != nil {
 		return x.Links
+	}
+	return nil
+}
+
+func (x *ControlRecord) GetSlowLinks() []*SlowLink {
+	if x != nil {
+		return x.SlowLinks
 	}
 	return nil
 }
@@ -1348,6 +1356,68 @@ func (x *ControlRecord) GetRequireCompression() bool {
 	return false
 }
 
+// SlowLink is a link that was reported as slow, with the rates that prove its recovery.
+type SlowLink struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Link              *v1.Link               `protobuf:"bytes,1,opt,name=link,proto3" json:"link,omitempty"`
+	RecoveryGbpsPerVm float64                `protobuf:"fixed64,2,opt,name=recovery_gbps_per_vm,json=recoveryGbpsPerVm,proto3" json:"recovery_gbps_per_vm,omitempty"`
+	// It suffices while the link is not the limit.
+	UnlimitedRecoveryGbpsPerVm float64 `protobuf:"fixed64,3,opt,name=unlimited_recovery_gbps_per_vm,json=unlimitedRecoveryGbpsPerVm,proto3" json:"unlimited_recovery_gbps_per_vm,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
+}
+
+func (x *SlowLink) Reset() {
+	*x = SlowLink{}
+	mi := &file_wire_state_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlowLink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlowLink) ProtoMessage() {}
+
+func (x *SlowLink) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_state_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlowLink.ProtoReflect.Descriptor instead.
+func (*SlowLink) Descriptor() ([]byte, []int) {
+	return file_wire_state_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SlowLink) GetLink() *v1.Link {
+	if x != nil {
+		return x.Link
+	}
+	return nil
+}
+
+func (x *SlowLink) GetRecoveryGbpsPerVm() float64 {
+	if x != nil {
+		return x.RecoveryGbpsPerVm
+	}
+	return 0
+}
+
+func (x *SlowLink) GetUnlimitedRecoveryGbpsPerVm() float64 {
+	if x != nil {
+		return x.UnlimitedRecoveryGbpsPerVm
+	}
+	return 0
+}
+
 type LinkRate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Link          *v1.Link               `protobuf:"bytes,1,opt,name=link,proto3" json:"link,omitempty"`
@@ -1358,7 +1428,7 @@ type LinkRate struct {
 
 func (x *LinkRate) Reset() {
 	*x = LinkRate{}
-	mi := &file_wire_state_proto_msgTypes[8]
+	mi := &file_wire_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1440,7 @@ func (x *LinkRate) String() string {
 func (*LinkRate) ProtoMessage() {}
 
 func (x *LinkRate) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[8]
+	mi := &file_wire_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1453,7 @@ func (x *LinkRate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkRate.ProtoReflect.Descriptor instead.
 func (*LinkRate) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{8}
+	return file_wire_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LinkRate) GetLink() *v1.Link {
@@ -1412,7 +1482,7 @@ type LinkEstimate struct {
 
 func (x *LinkEstimate) Reset() {
 	*x = LinkEstimate{}
-	mi := &file_wire_state_proto_msgTypes[9]
+	mi := &file_wire_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1494,7 @@ func (x *LinkEstimate) String() string {
 func (*LinkEstimate) ProtoMessage() {}
 
 func (x *LinkEstimate) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[9]
+	mi := &file_wire_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1507,7 @@ func (x *LinkEstimate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkEstimate.ProtoReflect.Descriptor instead.
 func (*LinkEstimate) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{9}
+	return file_wire_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LinkEstimate) GetLink() *v1.Link {
@@ -1491,7 +1561,7 @@ type ProgressRecord struct {
 
 func (x *ProgressRecord) Reset() {
 	*x = ProgressRecord{}
-	mi := &file_wire_state_proto_msgTypes[10]
+	mi := &file_wire_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1573,7 @@ func (x *ProgressRecord) String() string {
 func (*ProgressRecord) ProtoMessage() {}
 
 func (x *ProgressRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[10]
+	mi := &file_wire_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1586,7 @@ func (x *ProgressRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressRecord.ProtoReflect.Descriptor instead.
 func (*ProgressRecord) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{10}
+	return file_wire_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ProgressRecord) GetPacedTaskLimit() float64 {
@@ -1669,7 +1739,7 @@ type TierUsage struct {
 
 func (x *TierUsage) Reset() {
 	*x = TierUsage{}
-	mi := &file_wire_state_proto_msgTypes[11]
+	mi := &file_wire_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1681,7 +1751,7 @@ func (x *TierUsage) String() string {
 func (*TierUsage) ProtoMessage() {}
 
 func (x *TierUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[11]
+	mi := &file_wire_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1694,7 +1764,7 @@ func (x *TierUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TierUsage.ProtoReflect.Descriptor instead.
 func (*TierUsage) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{11}
+	return file_wire_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TierUsage) GetPeriodStartUnixNanos() int64 {
@@ -1763,7 +1833,7 @@ type PassProgress struct {
 
 func (x *PassProgress) Reset() {
 	*x = PassProgress{}
-	mi := &file_wire_state_proto_msgTypes[12]
+	mi := &file_wire_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +1845,7 @@ func (x *PassProgress) String() string {
 func (*PassProgress) ProtoMessage() {}
 
 func (x *PassProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[12]
+	mi := &file_wire_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1788,7 +1858,7 @@ func (x *PassProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PassProgress.ProtoReflect.Descriptor instead.
 func (*PassProgress) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{12}
+	return file_wire_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PassProgress) GetCheckpoint() *ListCheckpoint {
@@ -1960,7 +2030,7 @@ type DestinationTotals struct {
 
 func (x *DestinationTotals) Reset() {
 	*x = DestinationTotals{}
-	mi := &file_wire_state_proto_msgTypes[13]
+	mi := &file_wire_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +2042,7 @@ func (x *DestinationTotals) String() string {
 func (*DestinationTotals) ProtoMessage() {}
 
 func (x *DestinationTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[13]
+	mi := &file_wire_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +2055,7 @@ func (x *DestinationTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DestinationTotals.ProtoReflect.Descriptor instead.
 func (*DestinationTotals) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{13}
+	return file_wire_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DestinationTotals) GetNeeded() *Volume {
@@ -2119,7 +2189,7 @@ type FinishScan struct {
 
 func (x *FinishScan) Reset() {
 	*x = FinishScan{}
-	mi := &file_wire_state_proto_msgTypes[14]
+	mi := &file_wire_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2201,7 @@ func (x *FinishScan) String() string {
 func (*FinishScan) ProtoMessage() {}
 
 func (x *FinishScan) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[14]
+	mi := &file_wire_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2214,7 @@ func (x *FinishScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishScan.ProtoReflect.Descriptor instead.
 func (*FinishScan) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{14}
+	return file_wire_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FinishScan) GetTask() *FinishTask {
@@ -2187,7 +2257,7 @@ type GatewayRecord struct {
 
 func (x *GatewayRecord) Reset() {
 	*x = GatewayRecord{}
-	mi := &file_wire_state_proto_msgTypes[15]
+	mi := &file_wire_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2199,7 +2269,7 @@ func (x *GatewayRecord) String() string {
 func (*GatewayRecord) ProtoMessage() {}
 
 func (x *GatewayRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[15]
+	mi := &file_wire_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2212,7 +2282,7 @@ func (x *GatewayRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayRecord.ProtoReflect.Descriptor instead.
 func (*GatewayRecord) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{15}
+	return file_wire_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GatewayRecord) GetPeer() *Peer {
@@ -2314,7 +2384,7 @@ type RingPosition struct {
 
 func (x *RingPosition) Reset() {
 	*x = RingPosition{}
-	mi := &file_wire_state_proto_msgTypes[16]
+	mi := &file_wire_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2396,7 @@ func (x *RingPosition) String() string {
 func (*RingPosition) ProtoMessage() {}
 
 func (x *RingPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[16]
+	mi := &file_wire_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2409,7 @@ func (x *RingPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RingPosition.ProtoReflect.Descriptor instead.
 func (*RingPosition) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{16}
+	return file_wire_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RingPosition) GetRank() uint32 {
@@ -2405,7 +2475,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_wire_state_proto_msgTypes[17]
+	mi := &file_wire_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2417,7 +2487,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[17]
+	mi := &file_wire_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2430,7 +2500,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{17}
+	return file_wire_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Account) GetStartUnixNanos() int64 {
@@ -2550,7 +2620,7 @@ type VMBilling struct {
 
 func (x *VMBilling) Reset() {
 	*x = VMBilling{}
-	mi := &file_wire_state_proto_msgTypes[18]
+	mi := &file_wire_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2562,7 +2632,7 @@ func (x *VMBilling) String() string {
 func (*VMBilling) ProtoMessage() {}
 
 func (x *VMBilling) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[18]
+	mi := &file_wire_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2575,7 +2645,7 @@ func (x *VMBilling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VMBilling.ProtoReflect.Descriptor instead.
 func (*VMBilling) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{18}
+	return file_wire_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *VMBilling) GetUsdPerHour() float64 {
@@ -2626,7 +2696,7 @@ type SegmentRecord struct {
 
 func (x *SegmentRecord) Reset() {
 	*x = SegmentRecord{}
-	mi := &file_wire_state_proto_msgTypes[19]
+	mi := &file_wire_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2638,7 +2708,7 @@ func (x *SegmentRecord) String() string {
 func (*SegmentRecord) ProtoMessage() {}
 
 func (x *SegmentRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[19]
+	mi := &file_wire_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2651,7 +2721,7 @@ func (x *SegmentRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentRecord.ProtoReflect.Descriptor instead.
 func (*SegmentRecord) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{19}
+	return file_wire_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SegmentRecord) GetSegment() *Segment {
@@ -2751,7 +2821,7 @@ type WaitRecord struct {
 
 func (x *WaitRecord) Reset() {
 	*x = WaitRecord{}
-	mi := &file_wire_state_proto_msgTypes[20]
+	mi := &file_wire_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2763,7 +2833,7 @@ func (x *WaitRecord) String() string {
 func (*WaitRecord) ProtoMessage() {}
 
 func (x *WaitRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[20]
+	mi := &file_wire_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2776,7 +2846,7 @@ func (x *WaitRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitRecord.ProtoReflect.Descriptor instead.
 func (*WaitRecord) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{20}
+	return file_wire_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WaitRecord) GetCause() v1.WaitCause {
@@ -2914,7 +2984,7 @@ type SpendLimitRecord struct {
 
 func (x *SpendLimitRecord) Reset() {
 	*x = SpendLimitRecord{}
-	mi := &file_wire_state_proto_msgTypes[21]
+	mi := &file_wire_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2926,7 +2996,7 @@ func (x *SpendLimitRecord) String() string {
 func (*SpendLimitRecord) ProtoMessage() {}
 
 func (x *SpendLimitRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_state_proto_msgTypes[21]
+	mi := &file_wire_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2939,7 +3009,7 @@ func (x *SpendLimitRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpendLimitRecord.ProtoReflect.Descriptor instead.
 func (*SpendLimitRecord) Descriptor() ([]byte, []int) {
-	return file_wire_state_proto_rawDescGZIP(), []int{21}
+	return file_wire_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SpendLimitRecord) GetSequence() uint64 {
@@ -3224,9 +3294,11 @@ const file_wire_state_proto_rawDesc = "" +
 	"\rtrailing_mask\x18\x02 \x01(\rR\ftrailingMask\x12%\n" +
 	"\x0etrailing_share\x18\x03 \x01(\x01R\rtrailingShare\x12#\n" +
 	"\runlisted_mask\x18\x04 \x01(\rR\funlistedMask\x12/\n" +
-	"\x14last_revoked_task_id\x18\x05 \x01(\x04R\x11lastRevokedTaskId\"\xe4\x03\n" +
+	"\x14last_revoked_task_id\x18\x05 \x01(\x04R\x11lastRevokedTaskId\"\x99\x04\n" +
 	"\rControlRecord\x12.\n" +
-	"\x05links\x18\x01 \x03(\v2\x18.hopcopy.v1.LinkEstimateR\x05links\x12+\n" +
+	"\x05links\x18\x01 \x03(\v2\x18.hopcopy.v1.LinkEstimateR\x05links\x123\n" +
+	"\n" +
+	"slow_links\x18\t \x03(\v2\x14.hopcopy.v1.SlowLinkR\tslowLinks\x12+\n" +
 	"\x12planned_usd_per_gb\x18\x02 \x01(\x01R\x0fplannedUsdPerGb\x12-\n" +
 	"\x13cheapest_usd_per_gb\x18\x03 \x01(\x01R\x10cheapestUsdPerGb\x12+\n" +
 	"\x12restart_usd_per_gb\x18\x04 \x01(\x01R\x0frestartUsdPerGb\x12G\n" +
@@ -3238,7 +3310,11 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x13require_compression\x18\b \x01(\bR\x12requireCompression\x1a<\n" +
 	"\x0eTargetVmsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"D\n" +
+	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"\xa5\x01\n" +
+	"\bSlowLink\x12$\n" +
+	"\x04link\x18\x01 \x01(\v2\x10.hopcopy.v1.LinkR\x04link\x12/\n" +
+	"\x14recovery_gbps_per_vm\x18\x02 \x01(\x01R\x11recoveryGbpsPerVm\x12B\n" +
+	"\x1eunlimited_recovery_gbps_per_vm\x18\x03 \x01(\x01R\x1aunlimitedRecoveryGbpsPerVm\"D\n" +
 	"\bLinkRate\x12$\n" +
 	"\x04link\x18\x01 \x01(\v2\x10.hopcopy.v1.LinkR\x04link\x12\x12\n" +
 	"\x04gbps\x18\x02 \x01(\x01R\x04gbps\"T\n" +
@@ -3479,7 +3555,7 @@ func file_wire_state_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_state_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_wire_state_proto_goTypes = []any{
 	(JobPhase)(0),             // 0: hopcopy.v1.JobPhase
 	(StopCause)(0),            // 1: hopcopy.v1.StopCause
@@ -3493,133 +3569,136 @@ var file_wire_state_proto_goTypes = []any{
 	(*LostWriter)(nil),        // 9: hopcopy.v1.LostWriter
 	(*Separation)(nil),        // 10: hopcopy.v1.Separation
 	(*ControlRecord)(nil),     // 11: hopcopy.v1.ControlRecord
-	(*LinkRate)(nil),          // 12: hopcopy.v1.LinkRate
-	(*LinkEstimate)(nil),      // 13: hopcopy.v1.LinkEstimate
-	(*ProgressRecord)(nil),    // 14: hopcopy.v1.ProgressRecord
-	(*TierUsage)(nil),         // 15: hopcopy.v1.TierUsage
-	(*PassProgress)(nil),      // 16: hopcopy.v1.PassProgress
-	(*DestinationTotals)(nil), // 17: hopcopy.v1.DestinationTotals
-	(*FinishScan)(nil),        // 18: hopcopy.v1.FinishScan
-	(*GatewayRecord)(nil),     // 19: hopcopy.v1.GatewayRecord
-	(*RingPosition)(nil),      // 20: hopcopy.v1.RingPosition
-	(*Account)(nil),           // 21: hopcopy.v1.Account
-	(*VMBilling)(nil),         // 22: hopcopy.v1.VMBilling
-	(*SegmentRecord)(nil),     // 23: hopcopy.v1.SegmentRecord
-	(*WaitRecord)(nil),        // 24: hopcopy.v1.WaitRecord
-	(*SpendLimitRecord)(nil),  // 25: hopcopy.v1.SpendLimitRecord
-	nil,                       // 26: hopcopy.v1.FinishedBatch.MonthlyCommitmentsEntry
-	nil,                       // 27: hopcopy.v1.FinishedBatch.MonthlySpendEntry
-	nil,                       // 28: hopcopy.v1.JobRecord.RequestSpecHashesEntry
-	nil,                       // 29: hopcopy.v1.JobRecord.StoreIdentitiesEntry
-	nil,                       // 30: hopcopy.v1.ControlRecord.TargetVmsEntry
-	nil,                       // 31: hopcopy.v1.TierUsage.PoolBytesEntry
-	nil,                       // 32: hopcopy.v1.TierUsage.LinkDiscountsEntry
-	nil,                       // 33: hopcopy.v1.TierUsage.PriorPoolBytesEntry
-	nil,                       // 34: hopcopy.v1.DestinationTotals.InterruptedCountsEntry
-	nil,                       // 35: hopcopy.v1.SpendLimitRecord.RequestSpecHashesEntry
-	(*v1.Job)(nil),            // 36: hopcopy.v1.Job
-	(v1.JobState)(0),          // 37: hopcopy.v1.JobState
-	(*Pass)(nil),              // 38: hopcopy.v1.Pass
-	(*Peer)(nil),              // 39: hopcopy.v1.Peer
-	(*v1.HistorySample)(nil),  // 40: hopcopy.v1.HistorySample
-	(*v1.Link)(nil),           // 41: hopcopy.v1.Link
-	(*ListCheckpoint)(nil),    // 42: hopcopy.v1.ListCheckpoint
-	(*ShardSet)(nil),          // 43: hopcopy.v1.ShardSet
-	(*Volume)(nil),            // 44: hopcopy.v1.Volume
-	(*v1.ArchiveVolume)(nil),  // 45: hopcopy.v1.ArchiveVolume
-	(*v1.ObjectFailure)(nil),  // 46: hopcopy.v1.ObjectFailure
-	(*VerifyScan)(nil),        // 47: hopcopy.v1.VerifyScan
-	(*v1.Omissions)(nil),      // 48: hopcopy.v1.Omissions
-	(*v1.ObjectCounts)(nil),   // 49: hopcopy.v1.ObjectCounts
-	(*v1.WrittenObjects)(nil), // 50: hopcopy.v1.WrittenObjects
-	(*FinishTask)(nil),        // 51: hopcopy.v1.FinishTask
-	(*Scan)(nil),              // 52: hopcopy.v1.Scan
-	(*Task)(nil),              // 53: hopcopy.v1.Task
-	(*Report)(nil),            // 54: hopcopy.v1.Report
-	(*Grant)(nil),             // 55: hopcopy.v1.Grant
-	(*Segment)(nil),           // 56: hopcopy.v1.Segment
-	(v1.WaitCause)(0),         // 57: hopcopy.v1.WaitCause
+	(*SlowLink)(nil),          // 12: hopcopy.v1.SlowLink
+	(*LinkRate)(nil),          // 13: hopcopy.v1.LinkRate
+	(*LinkEstimate)(nil),      // 14: hopcopy.v1.LinkEstimate
+	(*ProgressRecord)(nil),    // 15: hopcopy.v1.ProgressRecord
+	(*TierUsage)(nil),         // 16: hopcopy.v1.TierUsage
+	(*PassProgress)(nil),      // 17: hopcopy.v1.PassProgress
+	(*DestinationTotals)(nil), // 18: hopcopy.v1.DestinationTotals
+	(*FinishScan)(nil),        // 19: hopcopy.v1.FinishScan
+	(*GatewayRecord)(nil),     // 20: hopcopy.v1.GatewayRecord
+	(*RingPosition)(nil),      // 21: hopcopy.v1.RingPosition
+	(*Account)(nil),           // 22: hopcopy.v1.Account
+	(*VMBilling)(nil),         // 23: hopcopy.v1.VMBilling
+	(*SegmentRecord)(nil),     // 24: hopcopy.v1.SegmentRecord
+	(*WaitRecord)(nil),        // 25: hopcopy.v1.WaitRecord
+	(*SpendLimitRecord)(nil),  // 26: hopcopy.v1.SpendLimitRecord
+	nil,                       // 27: hopcopy.v1.FinishedBatch.MonthlyCommitmentsEntry
+	nil,                       // 28: hopcopy.v1.FinishedBatch.MonthlySpendEntry
+	nil,                       // 29: hopcopy.v1.JobRecord.RequestSpecHashesEntry
+	nil,                       // 30: hopcopy.v1.JobRecord.StoreIdentitiesEntry
+	nil,                       // 31: hopcopy.v1.ControlRecord.TargetVmsEntry
+	nil,                       // 32: hopcopy.v1.TierUsage.PoolBytesEntry
+	nil,                       // 33: hopcopy.v1.TierUsage.LinkDiscountsEntry
+	nil,                       // 34: hopcopy.v1.TierUsage.PriorPoolBytesEntry
+	nil,                       // 35: hopcopy.v1.DestinationTotals.InterruptedCountsEntry
+	nil,                       // 36: hopcopy.v1.SpendLimitRecord.RequestSpecHashesEntry
+	(*v1.Job)(nil),            // 37: hopcopy.v1.Job
+	(v1.JobState)(0),          // 38: hopcopy.v1.JobState
+	(*Pass)(nil),              // 39: hopcopy.v1.Pass
+	(*Peer)(nil),              // 40: hopcopy.v1.Peer
+	(*v1.HistorySample)(nil),  // 41: hopcopy.v1.HistorySample
+	(*v1.Link)(nil),           // 42: hopcopy.v1.Link
+	(*ListCheckpoint)(nil),    // 43: hopcopy.v1.ListCheckpoint
+	(*ShardSet)(nil),          // 44: hopcopy.v1.ShardSet
+	(*Volume)(nil),            // 45: hopcopy.v1.Volume
+	(*v1.ArchiveVolume)(nil),  // 46: hopcopy.v1.ArchiveVolume
+	(*v1.ObjectFailure)(nil),  // 47: hopcopy.v1.ObjectFailure
+	(*VerifyScan)(nil),        // 48: hopcopy.v1.VerifyScan
+	(*v1.Omissions)(nil),      // 49: hopcopy.v1.Omissions
+	(*v1.ObjectCounts)(nil),   // 50: hopcopy.v1.ObjectCounts
+	(*v1.WrittenObjects)(nil), // 51: hopcopy.v1.WrittenObjects
+	(*FinishTask)(nil),        // 52: hopcopy.v1.FinishTask
+	(*Scan)(nil),              // 53: hopcopy.v1.Scan
+	(*Task)(nil),              // 54: hopcopy.v1.Task
+	(*Report)(nil),            // 55: hopcopy.v1.Report
+	(*Grant)(nil),             // 56: hopcopy.v1.Grant
+	(*Segment)(nil),           // 57: hopcopy.v1.Segment
+	(v1.WaitCause)(0),         // 58: hopcopy.v1.WaitCause
 }
 var file_wire_state_proto_depIdxs = []int32{
 	8,  // 0: hopcopy.v1.Record.job:type_name -> hopcopy.v1.JobRecord
-	14, // 1: hopcopy.v1.Record.progress:type_name -> hopcopy.v1.ProgressRecord
-	19, // 2: hopcopy.v1.Record.gateway:type_name -> hopcopy.v1.GatewayRecord
-	23, // 3: hopcopy.v1.Record.segment:type_name -> hopcopy.v1.SegmentRecord
-	25, // 4: hopcopy.v1.Record.limit_record:type_name -> hopcopy.v1.SpendLimitRecord
+	15, // 1: hopcopy.v1.Record.progress:type_name -> hopcopy.v1.ProgressRecord
+	20, // 2: hopcopy.v1.Record.gateway:type_name -> hopcopy.v1.GatewayRecord
+	24, // 3: hopcopy.v1.Record.segment:type_name -> hopcopy.v1.SegmentRecord
+	26, // 4: hopcopy.v1.Record.limit_record:type_name -> hopcopy.v1.SpendLimitRecord
 	11, // 5: hopcopy.v1.Record.control:type_name -> hopcopy.v1.ControlRecord
 	5,  // 6: hopcopy.v1.Record.batch:type_name -> hopcopy.v1.FinishedBatch
 	6,  // 7: hopcopy.v1.Record.details:type_name -> hopcopy.v1.FinishedDetails
-	26, // 8: hopcopy.v1.FinishedBatch.monthly_commitments:type_name -> hopcopy.v1.FinishedBatch.MonthlyCommitmentsEntry
-	27, // 9: hopcopy.v1.FinishedBatch.monthly_spend:type_name -> hopcopy.v1.FinishedBatch.MonthlySpendEntry
-	15, // 10: hopcopy.v1.FinishedBatch.tier_usages:type_name -> hopcopy.v1.TierUsage
+	27, // 8: hopcopy.v1.FinishedBatch.monthly_commitments:type_name -> hopcopy.v1.FinishedBatch.MonthlyCommitmentsEntry
+	28, // 9: hopcopy.v1.FinishedBatch.monthly_spend:type_name -> hopcopy.v1.FinishedBatch.MonthlySpendEntry
+	16, // 10: hopcopy.v1.FinishedBatch.tier_usages:type_name -> hopcopy.v1.TierUsage
 	8,  // 11: hopcopy.v1.FinishedJobs.records:type_name -> hopcopy.v1.JobRecord
-	36, // 12: hopcopy.v1.JobRecord.job:type_name -> hopcopy.v1.Job
+	37, // 12: hopcopy.v1.JobRecord.job:type_name -> hopcopy.v1.Job
 	0,  // 13: hopcopy.v1.JobRecord.phase:type_name -> hopcopy.v1.JobPhase
-	37, // 14: hopcopy.v1.JobRecord.outcome:type_name -> hopcopy.v1.JobState
+	38, // 14: hopcopy.v1.JobRecord.outcome:type_name -> hopcopy.v1.JobState
 	1,  // 15: hopcopy.v1.JobRecord.stop_cause:type_name -> hopcopy.v1.StopCause
-	28, // 16: hopcopy.v1.JobRecord.request_spec_hashes:type_name -> hopcopy.v1.JobRecord.RequestSpecHashesEntry
-	38, // 17: hopcopy.v1.JobRecord.pass:type_name -> hopcopy.v1.Pass
-	39, // 18: hopcopy.v1.JobRecord.fenced_gateways:type_name -> hopcopy.v1.Peer
-	29, // 19: hopcopy.v1.JobRecord.store_identities:type_name -> hopcopy.v1.JobRecord.StoreIdentitiesEntry
-	40, // 20: hopcopy.v1.JobRecord.history:type_name -> hopcopy.v1.HistorySample
+	29, // 16: hopcopy.v1.JobRecord.request_spec_hashes:type_name -> hopcopy.v1.JobRecord.RequestSpecHashesEntry
+	39, // 17: hopcopy.v1.JobRecord.pass:type_name -> hopcopy.v1.Pass
+	40, // 18: hopcopy.v1.JobRecord.fenced_gateways:type_name -> hopcopy.v1.Peer
+	30, // 19: hopcopy.v1.JobRecord.store_identities:type_name -> hopcopy.v1.JobRecord.StoreIdentitiesEntry
+	41, // 20: hopcopy.v1.JobRecord.history:type_name -> hopcopy.v1.HistorySample
 	10, // 21: hopcopy.v1.JobRecord.separation:type_name -> hopcopy.v1.Separation
-	37, // 22: hopcopy.v1.JobRecord.state_before_stop:type_name -> hopcopy.v1.JobState
-	24, // 23: hopcopy.v1.JobRecord.wait:type_name -> hopcopy.v1.WaitRecord
+	38, // 22: hopcopy.v1.JobRecord.state_before_stop:type_name -> hopcopy.v1.JobState
+	25, // 23: hopcopy.v1.JobRecord.wait:type_name -> hopcopy.v1.WaitRecord
 	9,  // 24: hopcopy.v1.JobRecord.lost_writers:type_name -> hopcopy.v1.LostWriter
-	13, // 25: hopcopy.v1.ControlRecord.links:type_name -> hopcopy.v1.LinkEstimate
-	30, // 26: hopcopy.v1.ControlRecord.target_vms:type_name -> hopcopy.v1.ControlRecord.TargetVmsEntry
-	12, // 27: hopcopy.v1.ControlRecord.link_rates:type_name -> hopcopy.v1.LinkRate
-	41, // 28: hopcopy.v1.LinkRate.link:type_name -> hopcopy.v1.Link
-	41, // 29: hopcopy.v1.LinkEstimate.link:type_name -> hopcopy.v1.Link
-	16, // 30: hopcopy.v1.ProgressRecord.pass:type_name -> hopcopy.v1.PassProgress
-	15, // 31: hopcopy.v1.ProgressRecord.tier_usage:type_name -> hopcopy.v1.TierUsage
-	16, // 32: hopcopy.v1.ProgressRecord.previous_pass:type_name -> hopcopy.v1.PassProgress
-	31, // 33: hopcopy.v1.TierUsage.pool_bytes:type_name -> hopcopy.v1.TierUsage.PoolBytesEntry
-	32, // 34: hopcopy.v1.TierUsage.link_discounts:type_name -> hopcopy.v1.TierUsage.LinkDiscountsEntry
-	33, // 35: hopcopy.v1.TierUsage.prior_pool_bytes:type_name -> hopcopy.v1.TierUsage.PriorPoolBytesEntry
-	42, // 36: hopcopy.v1.PassProgress.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	43, // 37: hopcopy.v1.PassProgress.listing_shards:type_name -> hopcopy.v1.ShardSet
-	44, // 38: hopcopy.v1.PassProgress.listed:type_name -> hopcopy.v1.Volume
-	17, // 39: hopcopy.v1.PassProgress.destinations:type_name -> hopcopy.v1.DestinationTotals
-	45, // 40: hopcopy.v1.PassProgress.archives:type_name -> hopcopy.v1.ArchiveVolume
-	46, // 41: hopcopy.v1.PassProgress.failures:type_name -> hopcopy.v1.ObjectFailure
-	47, // 42: hopcopy.v1.PassProgress.verification:type_name -> hopcopy.v1.VerifyScan
-	44, // 43: hopcopy.v1.DestinationTotals.needed:type_name -> hopcopy.v1.Volume
-	44, // 44: hopcopy.v1.DestinationTotals.unchanged:type_name -> hopcopy.v1.Volume
-	44, // 45: hopcopy.v1.DestinationTotals.verified:type_name -> hopcopy.v1.Volume
-	48, // 46: hopcopy.v1.DestinationTotals.omissions:type_name -> hopcopy.v1.Omissions
-	44, // 47: hopcopy.v1.DestinationTotals.reused:type_name -> hopcopy.v1.Volume
-	49, // 48: hopcopy.v1.DestinationTotals.listed_counts:type_name -> hopcopy.v1.ObjectCounts
-	49, // 49: hopcopy.v1.DestinationTotals.counts:type_name -> hopcopy.v1.ObjectCounts
-	34, // 50: hopcopy.v1.DestinationTotals.interrupted_counts:type_name -> hopcopy.v1.DestinationTotals.InterruptedCountsEntry
-	50, // 51: hopcopy.v1.DestinationTotals.written:type_name -> hopcopy.v1.WrittenObjects
-	50, // 52: hopcopy.v1.DestinationTotals.earlier_written:type_name -> hopcopy.v1.WrittenObjects
-	18, // 53: hopcopy.v1.DestinationTotals.finish:type_name -> hopcopy.v1.FinishScan
-	51, // 54: hopcopy.v1.FinishScan.task:type_name -> hopcopy.v1.FinishTask
-	52, // 55: hopcopy.v1.FinishScan.scan:type_name -> hopcopy.v1.Scan
-	39, // 56: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
-	2,  // 57: hopcopy.v1.GatewayRecord.status:type_name -> hopcopy.v1.GatewayStatus
-	21, // 58: hopcopy.v1.GatewayRecord.account:type_name -> hopcopy.v1.Account
-	53, // 59: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
-	54, // 60: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
-	20, // 61: hopcopy.v1.GatewayRecord.ring_position:type_name -> hopcopy.v1.RingPosition
-	55, // 62: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
-	22, // 63: hopcopy.v1.Account.vm_billing:type_name -> hopcopy.v1.VMBilling
-	56, // 64: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
-	57, // 65: hopcopy.v1.WaitRecord.cause:type_name -> hopcopy.v1.WaitCause
-	3,  // 66: hopcopy.v1.WaitRecord.stage:type_name -> hopcopy.v1.WaitStage
-	36, // 67: hopcopy.v1.SpendLimitRecord.job:type_name -> hopcopy.v1.Job
-	37, // 68: hopcopy.v1.SpendLimitRecord.outcome:type_name -> hopcopy.v1.JobState
-	1,  // 69: hopcopy.v1.SpendLimitRecord.stop_cause:type_name -> hopcopy.v1.StopCause
-	35, // 70: hopcopy.v1.SpendLimitRecord.request_spec_hashes:type_name -> hopcopy.v1.SpendLimitRecord.RequestSpecHashesEntry
-	39, // 71: hopcopy.v1.SpendLimitRecord.destination_gateways:type_name -> hopcopy.v1.Peer
-	47, // 72: hopcopy.v1.SpendLimitRecord.verification:type_name -> hopcopy.v1.VerifyScan
-	49, // 73: hopcopy.v1.DestinationTotals.InterruptedCountsEntry.value:type_name -> hopcopy.v1.ObjectCounts
-	74, // [74:74] is the sub-list for method output_type
-	74, // [74:74] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	14, // 25: hopcopy.v1.ControlRecord.links:type_name -> hopcopy.v1.LinkEstimate
+	12, // 26: hopcopy.v1.ControlRecord.slow_links:type_name -> hopcopy.v1.SlowLink
+	31, // 27: hopcopy.v1.ControlRecord.target_vms:type_name -> hopcopy.v1.ControlRecord.TargetVmsEntry
+	13, // 28: hopcopy.v1.ControlRecord.link_rates:type_name -> hopcopy.v1.LinkRate
+	42, // 29: hopcopy.v1.SlowLink.link:type_name -> hopcopy.v1.Link
+	42, // 30: hopcopy.v1.LinkRate.link:type_name -> hopcopy.v1.Link
+	42, // 31: hopcopy.v1.LinkEstimate.link:type_name -> hopcopy.v1.Link
+	17, // 32: hopcopy.v1.ProgressRecord.pass:type_name -> hopcopy.v1.PassProgress
+	16, // 33: hopcopy.v1.ProgressRecord.tier_usage:type_name -> hopcopy.v1.TierUsage
+	17, // 34: hopcopy.v1.ProgressRecord.previous_pass:type_name -> hopcopy.v1.PassProgress
+	32, // 35: hopcopy.v1.TierUsage.pool_bytes:type_name -> hopcopy.v1.TierUsage.PoolBytesEntry
+	33, // 36: hopcopy.v1.TierUsage.link_discounts:type_name -> hopcopy.v1.TierUsage.LinkDiscountsEntry
+	34, // 37: hopcopy.v1.TierUsage.prior_pool_bytes:type_name -> hopcopy.v1.TierUsage.PriorPoolBytesEntry
+	43, // 38: hopcopy.v1.PassProgress.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	44, // 39: hopcopy.v1.PassProgress.listing_shards:type_name -> hopcopy.v1.ShardSet
+	45, // 40: hopcopy.v1.PassProgress.listed:type_name -> hopcopy.v1.Volume
+	18, // 41: hopcopy.v1.PassProgress.destinations:type_name -> hopcopy.v1.DestinationTotals
+	46, // 42: hopcopy.v1.PassProgress.archives:type_name -> hopcopy.v1.ArchiveVolume
+	47, // 43: hopcopy.v1.PassProgress.failures:type_name -> hopcopy.v1.ObjectFailure
+	48, // 44: hopcopy.v1.PassProgress.verification:type_name -> hopcopy.v1.VerifyScan
+	45, // 45: hopcopy.v1.DestinationTotals.needed:type_name -> hopcopy.v1.Volume
+	45, // 46: hopcopy.v1.DestinationTotals.unchanged:type_name -> hopcopy.v1.Volume
+	45, // 47: hopcopy.v1.DestinationTotals.verified:type_name -> hopcopy.v1.Volume
+	49, // 48: hopcopy.v1.DestinationTotals.omissions:type_name -> hopcopy.v1.Omissions
+	45, // 49: hopcopy.v1.DestinationTotals.reused:type_name -> hopcopy.v1.Volume
+	50, // 50: hopcopy.v1.DestinationTotals.listed_counts:type_name -> hopcopy.v1.ObjectCounts
+	50, // 51: hopcopy.v1.DestinationTotals.counts:type_name -> hopcopy.v1.ObjectCounts
+	35, // 52: hopcopy.v1.DestinationTotals.interrupted_counts:type_name -> hopcopy.v1.DestinationTotals.InterruptedCountsEntry
+	51, // 53: hopcopy.v1.DestinationTotals.written:type_name -> hopcopy.v1.WrittenObjects
+	51, // 54: hopcopy.v1.DestinationTotals.earlier_written:type_name -> hopcopy.v1.WrittenObjects
+	19, // 55: hopcopy.v1.DestinationTotals.finish:type_name -> hopcopy.v1.FinishScan
+	52, // 56: hopcopy.v1.FinishScan.task:type_name -> hopcopy.v1.FinishTask
+	53, // 57: hopcopy.v1.FinishScan.scan:type_name -> hopcopy.v1.Scan
+	40, // 58: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
+	2,  // 59: hopcopy.v1.GatewayRecord.status:type_name -> hopcopy.v1.GatewayStatus
+	22, // 60: hopcopy.v1.GatewayRecord.account:type_name -> hopcopy.v1.Account
+	54, // 61: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
+	55, // 62: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
+	21, // 63: hopcopy.v1.GatewayRecord.ring_position:type_name -> hopcopy.v1.RingPosition
+	56, // 64: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
+	23, // 65: hopcopy.v1.Account.vm_billing:type_name -> hopcopy.v1.VMBilling
+	57, // 66: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
+	58, // 67: hopcopy.v1.WaitRecord.cause:type_name -> hopcopy.v1.WaitCause
+	3,  // 68: hopcopy.v1.WaitRecord.stage:type_name -> hopcopy.v1.WaitStage
+	37, // 69: hopcopy.v1.SpendLimitRecord.job:type_name -> hopcopy.v1.Job
+	38, // 70: hopcopy.v1.SpendLimitRecord.outcome:type_name -> hopcopy.v1.JobState
+	1,  // 71: hopcopy.v1.SpendLimitRecord.stop_cause:type_name -> hopcopy.v1.StopCause
+	36, // 72: hopcopy.v1.SpendLimitRecord.request_spec_hashes:type_name -> hopcopy.v1.SpendLimitRecord.RequestSpecHashesEntry
+	40, // 73: hopcopy.v1.SpendLimitRecord.destination_gateways:type_name -> hopcopy.v1.Peer
+	48, // 74: hopcopy.v1.SpendLimitRecord.verification:type_name -> hopcopy.v1.VerifyScan
+	50, // 75: hopcopy.v1.DestinationTotals.InterruptedCountsEntry.value:type_name -> hopcopy.v1.ObjectCounts
+	76, // [76:76] is the sub-list for method output_type
+	76, // [76:76] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_wire_state_proto_init() }
@@ -3641,14 +3720,14 @@ func file_wire_state_proto_init() {
 		(*Record_Batch)(nil),
 		(*Record_Details)(nil),
 	}
-	file_wire_state_proto_msgTypes[21].OneofWrappers = []any{}
+	file_wire_state_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_state_proto_rawDesc), len(file_wire_state_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

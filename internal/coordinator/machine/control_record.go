@@ -20,6 +20,7 @@ func buildControlRecord(c *controller) *wire.ControlRecord {
 	prices := c.planner.Prices()
 	record := &wire.ControlRecord{
 		Links:            c.estimates.ExportLinks(estimator.AllLinks),
+		SlowLinks:        estimator.ExportSlowLinks(c.estimator),
 		PlannedUsdPerGb:  float64(prices.Planned),
 		CheapestUsdPerGb: float64(prices.Cheapest),
 		RestartUsdPerGb:  float64(prices.Restart),
@@ -46,6 +47,7 @@ func restoreControlRecord(j *job, record *wire.ControlRecord) {
 		Restart:  units.USDPerGB(record.RestartUsdPerGb),
 	})
 	importLinks(j, record.Links, 0)
+	estimator.ImportSlowLinks(j.controller.estimator, record.SlowLinks)
 	if len(record.TargetVms) == 0 {
 		return
 	}

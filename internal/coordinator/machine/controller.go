@@ -12,6 +12,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/policy"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/replan"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/separation"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/storage"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/topology"
 	"github.com/hopcopy/hopcopy/internal/plan/forecast"
 	"github.com/hopcopy/hopcopy/internal/plan/solver"
@@ -135,6 +136,7 @@ func (c *controller) observeGateways() {
 	for _, event := range changes.Events {
 		j.AddEvent(event.Kind, "%s", event.Message)
 		c.planner.Explain(event.Message)
+		j.storage.AddChanges(storage.ControlRecord)
 	}
 	for _, straggler := range changes.Stragglers {
 		c.replaceStraggler(straggler)

@@ -319,3 +319,25 @@ func ImportLinks(e *Estimator, stored []*wire.LinkEstimate, cutStart, now time.T
 		}
 	}
 }
+
+// ExportSlowLinks returns the stored form of the links that were reported as slow, and not yet as recovered.
+func ExportSlowLinks(e *Estimator) (stored []*wire.SlowLink) {
+	for _, key := range sortLinks(e.links) {
+		if l := e.links[key]; l.recoveryRate > 0 {
+			stored = append(stored, &wire.SlowLink{
+				Link:              &hopcopyv1.Link{Src: key.Src, Dst: key.Dst},
+				RecoveryGbpsPerVm: float64(l.recoveryRate), UnlimitedRecoveryGbpsPerVm: float64(l.unlimitedRecoveryRate),
+			})
+		}
+	}
+	return stored
+}
+
+// ImportSlowLinks makes e report the recovery of the links that ExportSlowLinks has returned.
+func ImportSlowLinks(e *Estimator, stored []*wire.SlowLink) {
+	for _, slow := range stored {
+		l := e.getLink(profile.LinkKey{Src: slow.Link.Src, Dst: slow.Link.Dst})
+		l.recoveryRate = units.Gbps(slow.RecoveryGbpsPerVm)
+		l.unlimitedRecoveryRate = units.Gbps(slow.UnlimitedRecoveryGbpsPerVm)
+	}
+}

@@ -22,6 +22,8 @@ const (
 	rampWindowCount = 1
 	// recoveryWindowCount consecutive windows prove a recovery. Delayed confirmations can make fewer look fast.
 	recoveryWindowCount = 3
+	// recoveredPlanShare is the part of its earlier plan that a link must deliver to recover while it is not the limit.
+	recoveredPlanShare = 0.75
 	// minOutageMemory is the least time for which an outage that can no longer be observed is assumed to last.
 	minOutageMemory = 10 * time.Second
 )
@@ -48,7 +50,10 @@ type link struct {
 	// recoveryRate is positive from the start of a slowdown until the link has proved its recovery by delivering that.
 	// It stems from the time before the fault, because the slowdown lowers the plan and can lower the estimate.
 	recoveryRate units.Gbps
-	// fastWindowCount counts the consecutive loaded windows at recoveryRate or above.
+	// unlimitedRecoveryRate suffices too in a window in which the link is not the limit, as in a job that runs below its
+	// plan for another reason. It is at least twice the rate at the start of each slowdown.
+	unlimitedRecoveryRate units.Gbps
+	// fastWindowCount counts the consecutive loaded windows that satisfy isFast.
 	fastWindowCount int
 	// loadedWindowCount counts the consecutive windows in which the plan used the link.
 	loadedWindowCount                   int
@@ -97,6 +102,12 @@ func (e linkEvidence) computeUpperBound() units.Gbps {
 	return e.rate / units.Gbps(max(e.limitedShare, 1e-6))
 }
 
+// isFast reports whether a window counts toward the proof of a recovery.
+func (l *link) isFast(e linkEvidence) bool {
+	isUnlimited := e.limitedShare < saturatedShare || e.hasFullVM
+	return e.measuredRate >= l.recoveryRate || isUnlimited && e.measuredRate >= l.unlimitedRecoveryRate
+}
+
 func (l *link) applyEvidence(now time.Time, e linkEvidence) {
 	previousDrop := l.unconfirmedRate
 	if previousDrop == nil {
@@ -105,7 +116,7 @@ func (l *link) applyEvidence(now time.Time, e linkEvidence) {
 	l.unconfirmedRate = nil
 	l.loadedWindowCount++
 	l.fastWindowCount++
-	if e.measuredRate < l.recoveryRate {
+	if !l.isFast(e) {
 		l.fastWindowCount = 0
 	}
 	plannedRate := e.plannedRate
@@ -161,7 +172,9 @@ func (l *link) applyDrop(now time.Time, first, second units.Gbps) {
 		l.fastWindowCount = 0
 		if l.recoveryRate == 0 {
 			l.recoveryRate = min(outageShare*l.rate, onPlanShare*l.maxPlannedRate)
+			l.unlimitedRecoveryRate = recoveredPlanShare * l.maxPlannedRate
 		}
+		l.unlimitedRecoveryRate = max(l.unlimitedRecoveryRate, second/outageShare)
 	case min(first, second) >= outageShare*l.rate, computeDeviation(first, second) <= 2*stepChange:
 		l.recordLimit((first + second) / 2)
 	}
