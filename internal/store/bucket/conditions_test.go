@@ -48,6 +48,31 @@ func TestWeakETagIsNoChange(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestDirectoryMarkerIsReadOnAServerThatGivesItTwoETags(t *testing.T) {
+	const headTag = `"20000f00"`
+	b := openProxiedBucket(t, "s3", store.Options{})
+	require.NoError(t, b.direct.PutObject(t.Context(), "copy/directory/", nil, nil))
+	b.SetHandler(func(e *bucketserver.Exchange) { // It imitates MinIO with server-side encryption.
+		if ifMatch := e.Request.Header.Get("If-Match"); ifMatch != "" && ifMatch != headTag {
+			e.Status = http.StatusPreconditionFailed
+			return
+		}
+		e.Request.Header.Del("If-Match")
+		e.ForwardRequest()
+		if e.Request.Method == http.MethodHead {
+			e.Header.Set("ETag", headTag)
+		}
+	})
+	described, err := b.store.Stat(t.Context(), "directory/")
+	require.NoError(t, err)
+	for _, object := range append(storetest.CollectItems(t, b.store.List(t.Context(), store.KeyRange{})), described) {
+		_, err := b.store.ReadRange(t.Context(), object, 0, nil)
+		require.NoError(t, err, "version %q", object.Version)
+		_, err = b.store.(*bucket.Store).ReadProviderCRC(t.Context(), object)
+		require.NoError(t, err, "version %q", object.Version)
+	}
+}
+
 func TestRejectedConditionIsNotReportedAsAChange(t *testing.T) {
 	b := openProxiedBucket(t, "s3", store.Options{})
 	require.NoError(t, b.direct.PutObject(t.Context(), "copy/key", []byte("previous"), nil))

@@ -23,6 +23,7 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
+	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/bucket"
@@ -137,9 +138,18 @@ func getResponse(metadata middleware.Metadata) *smithyhttp.Response {
 	return awsmiddleware.GetRawResponse(metadata).(*smithyhttp.Response)
 }
 
+// ignoresTag reports whether a read accepts any empty object under name. A directory marker has no content to tell
+// apart, and MinIO gives an encrypted one two ETags: one in listings and downloads, and one in HEAD and preconditions.
+func (c *client) ignoresTag(name string, size units.Bytes) bool {
+	return !c.isAmazon && size == 0 && strings.HasSuffix(name, "/")
+}
+
 // readHeaders returns the headers of object.Version, with its checksum.
 func (c *client) readHeaders(ctx context.Context, object store.Object) (header http.Header, err error) {
 	ifMatch, _ := bucket.FormatConditions(object.Version)
+	if c.ignoresTag(object.Key, object.Size) {
+		ifMatch = ""
+	}
 	input := s3.HeadObjectInput{Bucket: c.bucketName, Key: &object.Key, IfMatch: bucket.OmitEmpty(ifMatch)}
 	request := bucket.DescribeRead(object.Key, 0)
 	err = c.repeatRejectedHead(ctx, object.Key, func() error {
@@ -176,6 +186,10 @@ func (c *client) ReadCRC(ctx context.Context, object store.Object) (checksum.CRC
 
 func (c *client) GetObject(ctx context.Context, request bucket.GetRequest, consume func(bucket.Download) error) error {
 	ifMatch, _ := bucket.FormatConditions(request.Version)
+	ignoresTag := ifMatch != "" && c.ignoresTag(request.Name, request.ObjectSize)
+	if ignoresTag {
+		ifMatch = ""
+	}
 	err := c.requester.RunRequest(ctx, request.DescribeRead(), func(ctx context.Context) error {
 		header := make(http.Header, usualHeaderCount)
 		setOptionalHeader(header, checksumModeHeader, c.getChecksumMode())
@@ -194,6 +208,9 @@ func (c *client) GetObject(ctx context.Context, request bucket.GetRequest, consu
 			Header: response.Header, Body: response.Body, Length: response.ContentLength,
 			Tag: bucket.ParseETag(new(response.Header.Get("Etag"))), Revision: bucket.ConvertModTime(modTime),
 			Attributes: bucket.ParseAttributes(response.Header, "x-amz-meta-"),
+		}
+		if ignoresTag && download.Length == 0 {
+			download.Tag = bucket.ExtractTag(request.Version)
 		}
 		if !request.IsPartial {
 			download.Checksum = c.selectChecksum(response.Header)
