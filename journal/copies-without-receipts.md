@@ -51,3 +51,7 @@ Removing all receipts of a job and marking it unfinished then tested the evidenc
 |---|---|
 | The job lists again, as after a pause, and finds its write without a receipt | `adopted`, with the flag of an own copy. It is replaced and deleted as usual |
 | Metadata of about 2 KB leaves no room for `hopcopysource`, in any bucket | **A bug**: the copy was never deleted, and failed as foreign if the source changed before its adoption. Such objects now get intents |
+
+After a loss of state, the first cause affected 163 to 258 of 401 objects, which `objects_new` omitted without a note. A copy's provenance names the source's version, not the job, and nothing says whether
+the write replaced an object. Counting such a copy as new would be a guess, so a command now sets `has_inexact_counts`, and prints a line, for a destination with adoptions once the job has listed again.
+That also marks a job that adopted only other programs' objects and was paused. The API's field keeps its narrower meaning, because a restore and the model test depend on it.

@@ -26,7 +26,7 @@ type deliveryDocument struct {
 	RemovedAtSource        []report.Key   `json:"removed_at_source,omitempty"`
 	// Counts has the figures of the job's report. ObjectsRemovedAtSource is the sum of two of them.
 	Counts map[report.Status]int64 `json:"counts,omitempty"`
-	// HasInexactCounts means that only the job's report has the exact figures.
+	// HasInexactCounts means that only the job's report has the exact figures, or that mayHaveAdoptedOwnWrites holds.
 	HasInexactCounts bool `json:"has_inexact_counts,omitempty"`
 	// Kept counts, by reason, the copies that --delete has not deleted.
 	Kept map[string]int64 `json:"kept,omitempty"`
@@ -50,7 +50,8 @@ func buildDeliveryDocument(job *hopcopyv1.Job, destinationIndex int) deliveryDoc
 		for _, kept := range counts.GetKeptExcludedKeys() {
 			document.KeptExcluded = append(document.KeptExcluded, keptCopyDocument{report.NewKey(string(kept.Key)), kept.Cause})
 		}
-		document.HasInexactCounts = job.GetDestinations()[destinationIndex].GetHasInexactCounts()
+		document.HasInexactCounts = job.GetDestinations()[destinationIndex].GetHasInexactCounts() ||
+			mayHaveAdoptedOwnWrites(job, counts)
 	}
 	document.ObjectsExisting = omissions.GetObjectsExisting()
 	document.ObjectsReplaced = omissions.GetObjectsToReplace()
@@ -76,6 +77,12 @@ func buildDeliveryDocument(job *hopcopyv1.Job, destinationIndex int) deliveryDoc
 		document.RemovedAtSource = append(document.RemovedAtSource, report.NewKey(string(key)))
 	}
 	return document
+}
+
+// mayHaveAdoptedOwnWrites reports whether a repeated listing may have found writes of the job that had no receipt yet.
+// Nothing records whether those were new or replaced an object, so they count as adopted.
+func mayHaveAdoptedOwnWrites(job *hopcopyv1.Job, counts *hopcopyv1.ObjectCounts) bool {
+	return job.GetPass() > 1 && counts.GetAdopted() > 0
 }
 
 // getFilterMatchCounts returns the rule match counts from the first rule of a destination on.
@@ -119,7 +126,11 @@ func printDeliveryDetails(output io.Writer, job *hopcopyv1.Job, destinationIndex
 	if job.GetSpec().GetSelection().GetDeleteExcluded() {
 		printExcludedObjects(output, job, counts)
 	}
-	if document.HasInexactCounts {
+	if mayHaveAdoptedOwnWrites(job, counts) {
+		fmt.Fprintf(output, "  Adopted\t%s, which may include the job's own writes from before it listed again\n",
+			FormatObjectCount(counts.GetAdopted()))
+	}
+	if job.GetDestinations()[destinationIndex].GetHasInexactCounts() {
 		fmt.Fprintf(output, "  Counts	may omit interrupted work; 'hopcopy job report %s' is exact\n", job.GetId())
 	}
 }
