@@ -23,8 +23,8 @@ func HideOtherDestinations(job *hopcopyv1.Job, reportedIndexes []int) *hopcopyv1
 	spec := job.GetSpec()
 	shown := &hopcopyv1.Job{
 		Id: job.GetId(), State: job.GetState(), SubmitTime: job.GetSubmitTime(), ElapsedSeconds: job.GetElapsedSeconds(),
-		IsArchived: job.GetIsArchived(),
-		Spec:       &hopcopyv1.JobSpec{Source: spec.GetSource(), DryRun: spec.GetDryRun(), Selection: spec.GetSelection()},
+		IsArchived: job.GetIsArchived(), Pass: job.GetPass(),
+		Spec: &hopcopyv1.JobSpec{Source: spec.GetSource(), DryRun: spec.GetDryRun(), Selection: spec.GetSelection()},
 	}
 	shares := job.DivideCost(job.GetSpentNanodollars())
 	for _, index := range reportedIndexes {
@@ -49,10 +49,30 @@ func HideOtherDestinations(job *hopcopyv1.Job, reportedIndexes []int) *hopcopyv1
 		}
 		shown.Destinations = append(shown.Destinations, progress)
 	}
-	if shown.State == hopcopyv1.JobState_JOB_STATE_FAILED && shown.ObjectsFailed == 0 {
+	isUnfinished := func(progress *hopcopyv1.DestinationProgress) bool { return !isDestinationDone(job, progress) }
+	if len(shown.Destinations) == len(reportedIndexes) && !slices.ContainsFunc(shown.Destinations, isUnfinished) {
+		shown.State = hopcopyv1.JobState_JOB_STATE_DONE
+	} else if shown.State == hopcopyv1.JobState_JOB_STATE_FAILED && shown.ObjectsFailed == 0 {
 		shown.Reason = "no object failed at this destination; the job's full report has the cause"
 	}
 	return shown
+}
+
+// failedObjectsPattern matches the reason of a job that has processed its whole listing, and failed only by its keys.
+var failedObjectsPattern = regexp.MustCompile(`^\d+ of \d+ objects failed(;|$)`)
+
+// isDestinationDone reports whether job would be done if it had only the destination with progress.
+func isDestinationDone(job *hopcopyv1.Job, progress *hopcopyv1.DestinationProgress) bool {
+	counts, spec := progress.GetCounts(), job.GetSpec()
+	mayLackSentinels := counts.GetDeferred() > 0 && len(spec.GetSelection().GetPublishLast()) > 0
+	switch {
+	case counts == nil || counts.GetFailed() > 0 || counts.GetPending() > 0 && !spec.GetDryRun():
+		return false
+	case progress.GetIsComplete():
+		return !job.GetState().IsActive() // A running job may check the destination again.
+	}
+	return job.GetState() == hopcopyv1.JobState_JOB_STATE_FAILED && failedObjectsPattern.MatchString(job.GetReason()) &&
+		!mayLackSentinels
 }
 
 // partnerListPattern matches the result of JobSpec.FormatDestinations.

@@ -41,3 +41,39 @@ func TestCauseThatNamesAnotherPartnerIsHidden(t *testing.T) {
 		}))
 	}
 }
+
+func TestReportOfOneDestinationHasItsOwnState(t *testing.T) {
+	const (
+		done, failed    = hopcopyv1.JobState_JOB_STATE_DONE, hopcopyv1.JobState_JOB_STATE_FAILED
+		paused, running = hopcopyv1.JobState_JOB_STATE_PAUSED, hopcopyv1.JobState_JOB_STATE_RUNNING
+		failedKeyReason = `1 of 2 objects failed; the first is "key": denied`
+	)
+	type counts = hopcopyv1.ObjectCounts
+	for name, test := range map[string]struct {
+		state      hopcopyv1.JobState
+		reason     string
+		counts     *counts
+		isComplete bool
+		expected   hopcopyv1.JobState
+	}{
+		"a key failed elsewhere":     {failed, failedKeyReason, &counts{Copied: 2}, false, done},
+		"a key failed here":          {failed, failedKeyReason, &counts{Copied: 1, Failed: 1}, false, failed},
+		"a sentinel is withheld":     {failed, failedKeyReason, &counts{Copied: 1, Deferred: 1}, false, failed},
+		"an earlier release":         {failed, failedKeyReason, nil, false, failed},
+		"the listing failed":         {failed, "the source is missing", &counts{Unchanged: 1}, false, failed},
+		"complete before a pause":    {paused, "", &counts{Copied: 2}, true, done},
+		"incomplete before a pause":  {paused, "", &counts{Copied: 2}, false, paused},
+		"complete while others copy": {running, "", &counts{Copied: 2}, true, running},
+	} {
+		job := &hopcopyv1.Job{
+			State: test.state, Reason: test.reason,
+			Spec: &hopcopyv1.JobSpec{
+				Destinations: []*hopcopyv1.Location{{}, {}}, Selection: &hopcopyv1.Selection{PublishLast: []string{"DONE"}},
+			},
+			Destinations: []*hopcopyv1.DestinationProgress{{Counts: test.counts, IsComplete: test.isComplete}, {}},
+		}
+		shown := HideOtherDestinations(job, []int{0})
+		require.Equal(t, test.expected, shown.GetState(), name)
+		require.False(t, test.expected == done && shown.GetReason() != "", name)
+	}
+}
