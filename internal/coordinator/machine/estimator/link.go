@@ -22,8 +22,8 @@ const (
 	rampWindowCount = 1
 	// recoveryWindowCount consecutive windows prove a recovery. Delayed confirmations can make fewer look fast.
 	recoveryWindowCount = 3
-	// recoveredPlanShare is the part of its earlier plan that a link must deliver to recover while it is not the limit.
-	recoveredPlanShare = 0.75
+	// unlimitedRecoveryShare is the part of its recoveryRate that a link must deliver while it is not the limit.
+	unlimitedRecoveryShare = 0.75
 	// minOutageMemory is the least time for which an outage that can no longer be observed is assumed to last.
 	minOutageMemory = 10 * time.Second
 )
@@ -172,7 +172,7 @@ func (l *link) applyDrop(now time.Time, first, second units.Gbps) {
 		l.fastWindowCount = 0
 		if l.recoveryRate == 0 {
 			l.recoveryRate = min(outageShare*l.rate, onPlanShare*l.maxPlannedRate)
-			l.unlimitedRecoveryRate = recoveredPlanShare * l.maxPlannedRate
+			l.unlimitedRecoveryRate = unlimitedRecoveryShare * l.recoveryRate
 		}
 		l.unlimitedRecoveryRate = max(l.unlimitedRecoveryRate, second/outageShare)
 	case min(first, second) >= outageShare*l.rate, computeDeviation(first, second) <= 2*stepChange:

@@ -24,7 +24,6 @@ func TestRecoveryOfALinkThatIsPlannedAtHalfOfItsEstimate(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture()
 			f.observation.PlannedRates = map[profile.LinkKey]units.Gbps{firstHop: plannedRate, secondHop: plannedRate}
-			f.getLink(firstHop).maxPlannedRate = plannedRate
 			f.runWindows(3, traffic{rate: test.slowRate, isLimited: true}, traffic{rate: test.slowRate})
 			assert.Equal(t, []string{"link_slow"}, f.eventKinds)
 			f.runWindows(2*recoveryWindowCount, test.later, traffic{rate: test.later.rate})
