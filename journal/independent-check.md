@@ -770,9 +770,12 @@ These describe 69726324.
 2. **A healed link can stay the reported bottleneck.** With one destination, `link_recovered` came within 5 s. With two direct destinations the link is planned at half of its estimate,
    so it must deliver 97% of that plan in three consecutive windows. That took 20, 85 and 218 s, while the job ran near its plan. The load may have contributed.
    There was no event after a restart of the coordinator, or for a link that the plan no longer used; the bottleneck was right in both.
+   [Fixed](slow-link-reports.md#a-healed-link-stayed-slow), except for the unused link: the event came after 8 to 17 s in four such jobs, and after 9 s in one with a restart.
 3. **A job counts its own writes as `adopted` after a loss of state**: 163 to 258 of 401 in six jobs to Azure and S3, and none in one to Cloud Storage. `objects_new` omits them.
    This is the [second listing's case](copies-without-receipts.md#own-writes-that-were-counted-as-adopted). No key was written twice, and `--delete` removed them in the two jobs that tried it.
    Seven jobs to Azure with kills, freezes, pauses or lost replies, but no loss of state, had none.
+   They still count as `adopted`, 223 in the repeated trial, but the status now has `has_inexact_counts`.
 4. **An empty directory fails on MinIO with SSE-S3**, in every job after the first and in `verify`. That server gives the marker another ETag in `HEAD` than in `GET`.
+   [Fixed](bug-103-etag-forms.md#two-etags-of-one-directory-marker); the same script then passed.
 
 Two alarms were errors of the scripts, which were corrected: they took the page's `replaced` for a status, and looked for `has_inexact_counts` in the job instead of its destinations.

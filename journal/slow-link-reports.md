@@ -74,7 +74,7 @@ that plan, and the event came 20, 85 and 218 s after the link had healed. Until 
 | A lower share of the plan for every window | Rejected on paper: a link that has improved to 80% of its plan, and still limits the job, would count as recovered |
 | The midpoint of the slow rate and the plan | Rejected on paper: a link that improves from 10% to 60% of its plan passes it |
 | Also accept a window in which the link is not the limit, and delivers 75% of the most that was planned for it and twice its slow rate | Passed in virtual time, and failed in three of three real runs. A log of the windows showed that this maximum was twice the plan, probably from a window with only one source VM |
-| The same, with 75% of the rate that proves a recovery | Chosen. In virtual time the event comes within six windows at 90% of the plan, where it never came. A link that stays slow cannot double its rate |
+| The same, with 75% of the rate that proves a recovery | Chosen. In virtual time the event comes within six windows at 90% of the plan, where it never came. On real processes it came after 17, 10, 8 and 17 s, and never while the link was at 5 to 30%. A link that stays slow cannot double its rate |
 
 A new leader did not know which links had been reported, so it reported no recovery once the slowdown had become the stored estimate. The control record now has both rates of each such link.
 My first test restarted the leader 30 s into the slowdown, and passed without the change, because the new leader then finds the slowdown again. A pause still forgets the link, without an event.
