@@ -126,7 +126,8 @@ func (c *Coordinator) ProbeDependencies(ctx context.Context) error {
 	if err != nil {
 		return errors.Join(err, work.Close())
 	}
-	if work.Store, err = workstore.Pin(ctx, work.Store, c.config.Machine.WorkStoreURL, identity, func(error) {}); err != nil {
+	work.Store, err = workstore.Pin(ctx, work.Store, c.config.Machine.WorkStoreURL, identity, func(error) {})
+	if err != nil {
 		return err
 	}
 	defer work.Close()
