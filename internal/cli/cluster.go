@@ -72,7 +72,8 @@ func newClusterUpCommand(options *globalOptions) *cobra.Command {
 	command.Flags().IntVar(&options.clusterOptions.CoordinatorCount, "coordinators", 0,
 		"`count` of coordinators, 1 or 3 (default 1)")
 	command.Flags().Func("gateway-buffer",
-		"`size` of each gateway's chunk memory (default: its traffic of one second and three round trips, at least 64MiB)",
+		"`size` of each gateway's chunk memory (default: its traffic of one second and three round trips, "+
+			"more beside a bucket, and at least 64MiB)",
 		func(text string) (err error) {
 			options.clusterOptions.GatewayBufferBytes, err = units.ParseBytes(text)
 			return err

@@ -31,7 +31,8 @@ func newCopyCommand(options *globalOptions) *cobra.Command {
 			"A location is REGION=PATH, [REGION=]URL or [REGION=]REMOTE:BUCKET/PREFIX.\n" +
 			"Only what differs is sent. Without --delete, nothing at a destination is deleted\n" +
 			"except the sentinels of --publish-last, while their directory is incomplete.\n" +
-			"Running the same command again resumes an unfinished job with its spend intact.",
+			"Running the same command again resumes an unfinished job under the same cap on its total spend,\n" +
+			"or under a new one. 'hopcopy --help' states what a job promises.",
 		Example: "  hopcopy cp aws:us-east-1=s3://lab/run42 gcp:europe-west1=gs://partner/run42 --max-cost 20\n" +
 			"  hopcopy cp aws:us-east-1=/data/run42 gcp:europe-west1=/mnt/a azure:koreacentral=/mnt/b --max-cost 20\n" +
 			"  hopcopy cp aws:us-east-1=/data/run42 gcp:europe-west1=/mnt/a --deadline 4h --dry-run\n" +

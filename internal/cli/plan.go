@@ -43,6 +43,9 @@ func newPlanCommand(global *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "plan --from REGION --to REGION... --size SIZE",
 		Short: "Print the routes, VMs, time and cost of a copy without running it",
+		Long: "Print the routes, VMs, time and cost of a copy without running it. No store is opened, so the quote\n" +
+			"assumes that the destinations are empty and that nothing compresses, and omits the latency of a job's\n" +
+			"store requests. 'cp --dry-run' quotes the real data.",
 		Example: "  hopcopy plan --from aws:us-east-1 --to gcp:europe-west1 --to azure:koreacentral" +
 			" --size 100TB --max-cost 20000\n" +
 			"  hopcopy plan --from aws:us-east-1 --to azure:koreacentral --size 10TB --deadline 1h\n" +
@@ -63,6 +66,7 @@ func newPlanCommand(global *globalOptions) *cobra.Command {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
 	options.constraints = addConstraintFlags(command, "frontier")
+	flags.Lookup("compress").Usage = "auto, off or max: accepted as in cp, without effect on the quote"
 	return command
 }
 

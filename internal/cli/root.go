@@ -120,7 +120,14 @@ func newRootCommand(options *globalOptions) *cobra.Command {
 		Short: "Copy large datasets between cloud regions through relays, under a cost cap",
 		Long: "hopcopy copies a dataset from one cloud region to several others through rented relay gateways:\n" +
 			"as fast as a dollar cap allows, or as cheaply as a speed floor allows.\n\n" +
-			"Exit codes: 0 done, 1 failed, 2 invalid input, 3 refused, 4 paused.",
+			"It makes four promises, under the assumptions that docs/guarantees.md lists:\n" +
+			"  1. No partial object is visible. A destination object is absent, its previous version, or complete.\n" +
+			"  2. Done means verified. Every object of the job's last listing has a matching BLAKE3 checksum\n" +
+			"     and a durable receipt at each of its destinations.\n" +
+			"  3. The bill never passes the cap, at the prices of the profile. A job that cannot fit is refused,\n" +
+			"     and one that stops fitting pauses.\n" +
+			"  4. No crash loses an object or recopies a verified one. A restarted job continues where it stopped.\n\n" +
+			"Exit codes: 0 done, 1 failed or canceled, 2 invalid input, 3 refused, 4 paused.",
 		Example: "  hopcopy demo\n" +
 			"  hopcopy init\n" +
 			"  hopcopy cp s3://lab/run42 gs://partner/run42 --max-cost 20\n" +

@@ -165,10 +165,11 @@ type Location struct {
 	Rules []*FilterRule `protobuf:"bytes,20,rep,name=rules,proto3" json:"rules,omitempty"`
 	// For a destination: the name of its recipient, which is unique within the job. It may be empty.
 	Partner string `protobuf:"bytes,600,opt,name=partner,proto3" json:"partner,omitempty"`
-	// For a destination: the others in its region may copy from it what the sender's record has a checksum of.
+	// For a destination: the others in its region may copy from it the objects whose checksum is in the sender's record.
+	// The source is still listed, so it must be reachable.
 	Supplies bool `protobuf:"varint,620,opt,name=supplies,proto3" json:"supplies,omitempty"`
 	// For a destination: the job may send what an earlier job with delete_excluded has excluded there. Its own rules then
-	// take the position of that job's.
+	// replace that job's.
 	ResendsWithdrawn bool `protobuf:"varint,621,opt,name=resends_withdrawn,json=resendsWithdrawn,proto3" json:"resends_withdrawn,omitempty"`
 	// The outage that kept the client from opening the store. The submit fails with it, unless the store has answered a job.
 	OpenFailure string `protobuf:"bytes,740,opt,name=open_failure,json=openFailure,proto3" json:"open_failure,omitempty"`
@@ -559,10 +560,11 @@ type JobSpec struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Source *Location              `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
 	// Bit i of a destination mask refers to destinations[i].
-	Destinations       []*Location `protobuf:"bytes,2,rep,name=destinations,proto3" json:"destinations,omitempty"`
-	MaxCostNanodollars *int64      `protobuf:"varint,3,opt,name=max_cost_nanodollars,json=maxCostNanodollars,proto3,oneof" json:"max_cost_nanodollars,omitempty"`
-	MinGbps            float64     `protobuf:"fixed64,4,opt,name=min_gbps,json=minGbps,proto3" json:"min_gbps,omitempty"`
-	DeadlineSeconds    float64     `protobuf:"fixed64,5,opt,name=deadline_seconds,json=deadlineSeconds,proto3" json:"deadline_seconds,omitempty"`
+	Destinations []*Location `protobuf:"bytes,2,rep,name=destinations,proto3" json:"destinations,omitempty"`
+	// The cap on the job's total spend. When absent, the quote for the floor or the deadline sets it.
+	MaxCostNanodollars *int64  `protobuf:"varint,3,opt,name=max_cost_nanodollars,json=maxCostNanodollars,proto3,oneof" json:"max_cost_nanodollars,omitempty"`
+	MinGbps            float64 `protobuf:"fixed64,4,opt,name=min_gbps,json=minGbps,proto3" json:"min_gbps,omitempty"`
+	DeadlineSeconds    float64 `protobuf:"fixed64,5,opt,name=deadline_seconds,json=deadlineSeconds,proto3" json:"deadline_seconds,omitempty"`
 	// "multicast" (the default), "unicast" or "direct".
 	Strategy string `protobuf:"bytes,6,opt,name=strategy,proto3" json:"strategy,omitempty"`
 	// Automatic when absent.
@@ -581,7 +583,8 @@ type JobSpec struct {
 	// Otherwise the uncompressed job must fit the cap and the floor. It excludes disable_compression.
 	AssumeCompression bool `protobuf:"varint,111,opt,name=assume_compression,json=assumeCompression,proto3" json:"assume_compression,omitempty"`
 	// How long the job waits out an outage without progress before it pauses. When absent, that is its planned
-	// duration, and at least one minute plus three VM boots.
+	// duration and at least six hours, or one minute plus three VM boots for a dry run and for a store or region that has
+	// never answered.
 	RetryForSeconds *float64 `protobuf:"fixed64,12,opt,name=retry_for_seconds,json=retryForSeconds,proto3,oneof" json:"retry_for_seconds,omitempty"`
 	// Take the VMs that the job needs from jobs without a floor, a deadline or this flag.
 	HighPriority bool `protobuf:"varint,13,opt,name=high_priority,json=highPriority,proto3" json:"high_priority,omitempty"`
@@ -1554,7 +1557,7 @@ type Job struct {
 	SpentNanodollars int64 `protobuf:"varint,6,opt,name=spent_nanodollars,json=spentNanodollars,proto3" json:"spent_nanodollars,omitempty"`
 	// The cap that a resume restores as far as the monthly budget allows, or zero if that budget has not lowered it.
 	UnloweredMaxCostNanodollars int64 `protobuf:"varint,141,opt,name=unlowered_max_cost_nanodollars,json=unloweredMaxCostNanodollars,proto3" json:"unlowered_max_cost_nanodollars,omitempty"`
-	// Settled spend plus outstanding grants and prepaid leases.
+	// Settled spend plus outstanding grants and prepaid leases: the most that is billed if every coordinator stops now.
 	CommittedNanodollars int64 `protobuf:"varint,7,opt,name=committed_nanodollars,json=committedNanodollars,proto3" json:"committed_nanodollars,omitempty"`
 	// Sent objects whose source bucket had no provider-computed checksum to compare.
 	ObjectsWithoutProviderChecksum int64 `protobuf:"varint,80,opt,name=objects_without_provider_checksum,json=objectsWithoutProviderChecksum,proto3" json:"objects_without_provider_checksum,omitempty"`
@@ -1623,7 +1626,7 @@ type Job struct {
 	// It includes the cost of a rented coordinator whose prepaid time reaches into it.
 	// It counts against the monthly budgets of both months.
 	MonthlyCarriedNanodollars map[string]int64 `protobuf:"bytes,134,rep,name=monthly_carried_nanodollars,json=monthlyCarriedNanodollars,proto3" json:"monthly_carried_nanodollars,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// The job's manifest, events and history have expired. Its summary and its bill remain.
+	// The job's manifest and events have expired. Its summary, its bill and the sender's record remain.
 	IsArchived bool `protobuf:"varint,133,opt,name=is_archived,json=isArchived,proto3" json:"is_archived,omitempty"`
 	// The events that the webhook has not accepted yet.
 	PendingNotificationCount int32 `protobuf:"varint,140,opt,name=pending_notification_count,json=pendingNotificationCount,proto3" json:"pending_notification_count,omitempty"`

@@ -43,7 +43,7 @@ func (j *Job) CheckWrite(write Write) {
 	t.recordWrite(write)
 }
 
-// isPermittedLateWrite is the assumption of docs/guarantees.md about a request that was sent.
+// isPermittedLateWrite is the limit of docs/guarantees.md on late requests.
 func (t *target) isPermittedLateWrite(write Write) bool {
 	switch {
 	case t.job.isUnfenced(t.root):
