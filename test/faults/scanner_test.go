@@ -109,7 +109,7 @@ func (s *scanner) scanReceipts() (keys []string, err error) {
 	return keys, nil
 }
 
-// decodeReceiptKeys returns the keys in the state "delivered". It is written from docs/formats.md.
+// decodeReceiptKeys returns the keys in the state "delivered". It is written from internal/job/README.md.
 func decodeReceiptKeys(content []byte) ([]string, error) {
 	const magic, headerSize, trailerSize, checksumSize = "HCRC\x05", 9, 16, 32
 	if len(content) < headerSize+trailerSize || !bytes.HasPrefix(content, []byte(magic)) {

@@ -1347,7 +1347,7 @@ type ListPiece struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	List  *ListReference         `protobuf:"bytes,1,opt,name=list,proto3" json:"list,omitempty"`
 	Index uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	// A record file, as docs/formats.md specifies.
+	// A record file, as internal/job/README.md specifies.
 	Content       []byte `protobuf:"bytes,3,opt,name=content,proto3" json:"content,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -2,7 +2,7 @@
 // the record of the job that owns the destination, each job's delivery record, and the completion marker.
 //
 // Receipts form a log-structured table. Each pass of a job writes one sorted run of files, and for each key the
-// receipt in the newest run wins. docs/formats.md specifies the files.
+// receipt in the newest run wins. internal/job/README.md specifies the files.
 package receipt
 
 import (
