@@ -2,6 +2,9 @@
 
 Every run behind the figures of the first release. [Performance](../docs/performance.md) has the current ones.
 
+These have no later figure in the manual: the comparisons with rclone and rsync on directories and real servers (`bench/weekly`, `bench/unshaped`, `bench/buckets`),
+60 s jobs on shaped links (`bench/mainjob`), and the ledger against the kernel's byte count (`test/deployment`).
+
 ## Shaped links
 
 ```sh
