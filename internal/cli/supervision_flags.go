@@ -25,7 +25,7 @@ func addSupervisionFlags(flags *pflag.FlagSet, supervision *machine.Supervision)
 			return budget, err
 		})
 	flags.StringVar(&supervision.WebhookURL, "webhook", "",
-		"`URL` that receives a POST when a job is done, paused, failed or refused, waits out an outage, or will miss its deadline")
+		"`URL` that receives a POST when a job ends, pauses, waits out an outage, or will miss its deadline")
 }
 
 var supervisionFlagNames = []string{"monthly-budget", "webhook"}
