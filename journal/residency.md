@@ -30,7 +30,8 @@ The price is in the links, which grow from 3,782 to 22,052, and `links.csv` to 1
 0.2-0.3 CPU-seconds more (three runs each, on a loaded host). A matrix then replaced the map of links, and plain numbers skip the patterns for decimal commas.
 
 The names are from the AWS SDK's partition table, Microsoft's list of regions without the restricted ones, and a public extract of Google's billing catalog of January 2027.
-That extract has no `n2` VMs in Bangkok, Stockholm and Mexico, and AWS's and Azure's types were not checked per region.
+`azure:indiasouthcentral` was added later, as the 88th: the list that was first used dated from September 2025, and that of October 2026 has no other unrestricted region that the profile lacks.
+That extract of Google's has no `n2` VMs in Bangkok, Stockholm and Mexico, and AWS's and Azure's types were not checked per region.
 
 No egress price of these regions was confirmed. Each takes its continent's, except where memory of the price lists has a higher one: the Middle East takes Africa's, and
 Jakarta, Dammam, AWS's Melbourne and Auckland, and Google's Mexico take South America's. All take South America's VM prices, because Google's extract has factors up to 1.6,

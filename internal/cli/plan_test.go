@@ -113,5 +113,5 @@ func TestExportedProfileValidatesAndIsNotOverwritten(t *testing.T) {
 	require.Equal(t, exitUsage, Run([]string{"profile", "export", directory}, &output, &output))
 	output.Reset()
 	require.Equal(t, exitDone, Run([]string{"profile", "validate", "--profile", directory}, &output, &output))
-	require.Contains(t, output.String(), "149 regions, 22052 links")
+	require.Contains(t, output.String(), "150 regions, 22350 links")
 }

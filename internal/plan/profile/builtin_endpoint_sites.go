@@ -86,6 +86,7 @@ var endpointOnlySites = []site{
 	{"azure:eastasia", "HK", asia, 22.3, 114.2},
 	{"azure:japanwest", "JP", asia, 34.7, 135.5},
 	{"azure:koreasouth", "KR", asia, 35.2, 129.1},
+	{"azure:indiasouthcentral", "IN", asia, 17.4, 78.5},
 	{"azure:southindia", "IN", asia, 13.0, 80.2},
 	{"azure:westindia", "IN", asia, 19.1, 72.9},
 	{"azure:indonesiacentral", "ID", highestPriceZone, -6.2, 106.8},

@@ -10,7 +10,7 @@ import (
 
 func TestSaveRoundTripsScaledBuiltinProfile(t *testing.T) {
 	expected := Builtin().Scale(0.01)
-	require.Len(t, expected.Regions, 149)
+	require.Len(t, expected.Regions, 150)
 	directory := t.TempDir()
 	require.NoError(t, expected.Save(directory))
 	actual, err := Load(directory)
