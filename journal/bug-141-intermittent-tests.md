@@ -22,3 +22,7 @@
   CI now runs it, and the bucket test above, before the other suites.
 - **`TestCoordinatorThatBootsAfterAnotherClustersClaimKeepsItsHistory`, 1 of 3 runs at that load.** It held one attempt of `RunInstances` while another job ran. If that took over 30 s, the retry
   reached a zone without capacity, and after an unknown result no other zone may be tried. The test now holds every attempt in the zone with capacity, and passes with a further delay of 35 s.
+- **`TestListingResumesAfterACrash`, 1 of 4 runs at that load.** It slowed the work store's writes, and waited for a part of the listing. But all 32 segments are written concurrently and committed in order,
+  so nothing shows until the end if the first is served last. The listing now stalls on the hash of its last key, and had committed 4,096 of 8,000 objects in each of 10 runs.
+- **`TestReportKeepsAnObjectThatTheSourceLostDuringAPause`, once at a load of 350.** Its copy of 4 s ended before the pause. It and five tests like it now run at 0.4 times the rate.
+  That leaves their commands 2.5 times as long, but is still a race: the local cloud cannot hold a job at a chosen point.

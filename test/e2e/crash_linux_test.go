@@ -65,9 +65,13 @@ func TestListingResumesAfterACrash(t *testing.T) {
 	const objectCount = 8000
 	f := newFixture(t)
 	f.destinations = f.destinations[:1]
-	f.generateSource(units.MB, objectCount)
-	f.setRegionColumn("store_writes_per_second", 0.5)
-	process := f.StartCommand(f.buildCopyArguments("--max-cost", "1")...)
+	// The listing hashes the last key, a sentinel that is already present. At this read rate, that outlasts the test.
+	f.writeSourceFile("unchanged/present", generateBytes(int(8*units.MB)))
+	require.NoError(t, os.CopyFS(f.destinations[0], os.DirFS(f.source)))
+	f.generateSource(units.MB, objectCount-1)
+	f.setRegionColumn("store_read_gbps", 0.0002)
+	flags := []string{"--max-cost", "1", "--publish-last", "present"}
+	process := f.StartCommand(f.buildCopyArguments(flags...)...)
 	var jobs []harness.Job
 	f.WaitUntil("a part of the listing is committed", func() bool {
 		if len(f.GetStatus().Nodes) > 0 {
@@ -78,8 +82,8 @@ func TestListingResumesAfterACrash(t *testing.T) {
 	f.crashCluster(process)
 	require.Less(t, jobs[0].ObjectsTotal, int64(objectCount))
 
-	f.setRegionColumn("store_writes_per_second", 1e6)
-	job := f.runCopy(0, "--max-cost", "1")
+	f.setRegionColumn("store_read_gbps", 100)
+	job := f.runCopy(0, flags...)
 	f.requireDone(job)
 	require.Equal(t, jobs[0].ID, job.ID)
 	require.EqualValues(t, objectCount, job.ObjectsTotal)

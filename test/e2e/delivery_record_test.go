@@ -58,7 +58,7 @@ func TestVerifyDetectsTheLossOfTheLastJobsObjectsAndReceipts(t *testing.T) {
 func TestMarkerNamesItsSourceAndTheUnfinishedDelivery(t *testing.T) {
 	f := newFixture(t)
 	f.writeSamples(20, 1_000_000)
-	f.StartCluster()
+	f.startSlowCluster()
 	process, canceled := f.startCopy("--max-cost", "1")
 	f.RunCommand("job", "cancel", canceled.ID)
 	require.Equal(t, "canceled", f.WaitForJob(process, 1).State)
@@ -121,7 +121,7 @@ func TestReportOutlivesLaterJobsAndTheCluster(t *testing.T) {
 func TestReportKeepsAnObjectThatTheSourceLostDuringAPause(t *testing.T) {
 	f := newFixture(t)
 	f.writeSamples(30, 1_000_000)
-	f.StartCluster()
+	f.startSlowCluster()
 	process, job := f.startCopy("--max-cost", "1")
 	var key string
 	f.WaitUntil("an object is at both destinations", func() bool {

@@ -76,6 +76,9 @@ func (f *fixture) runCopy(expectedExitCode int, flags ...string) harness.Job {
 	return f.RunJobCommand(expectedExitCode, f.buildCopyArguments(flags...)...)
 }
 
+// startSlowCluster makes a copy of 30 MB take at least 10 s instead of 4, for a test that stops it after startCopy.
+func (f *fixture) startSlowCluster() { f.StartCluster("--scale", "0.4") }
+
 // startCopy returns once a fifth of the bytes have been delivered to the first destination.
 func (f *fixture) startCopy(flags ...string) (*harness.Process, harness.Job) {
 	process := f.StartCommand(f.buildCopyArguments(flags...)...)

@@ -104,7 +104,7 @@ func TestRefusedJobReleasesItsDestinations(t *testing.T) {
 func TestNextJobCleansUpAfterACancelThatCouldNotReachTheDestination(t *testing.T) {
 	f := newFixture(t)
 	path := f.writeSourceFile("large", generateBytes(30_000_000))
-	f.StartCluster()
+	f.startSlowCluster()
 	process, canceled := f.startCopy("--max-cost", "1", "--retry-for", "10s")
 	ownerPath := filepath.Join(f.destinations[1], ".hopcopy/owner.json")
 	f.waitUntilExists(ownerPath)
@@ -132,7 +132,7 @@ func TestNextJobCleansUpAfterACancelThatCouldNotReachTheDestination(t *testing.T
 func TestSourceThatIsEmptyAtResumeFailsTheUncopiedObjects(t *testing.T) {
 	f := newFixture(t)
 	f.writeSamples(30, 1_000_000)
-	f.StartCluster()
+	f.startSlowCluster()
 	process, job := f.startCopy("--max-cost", "1")
 	f.RunCommand("job", "pause", job.ID)
 	f.WaitForJob(process, harness.ExitPaused)
@@ -164,7 +164,7 @@ func TestSecondLossOfVerifiedObjectsPausesTheJob(t *testing.T) {
 func TestJobMayUseAnUnusedSubdirectoryOfABusyInbox(t *testing.T) {
 	f := newFixture(t)
 	f.writeSamples(20, 1_000_000)
-	f.StartCluster()
+	f.startSlowCluster()
 	process, weekly := f.startCopy("--max-cost", "1")
 	f.RunCommand("job", "pause", weekly.ID)
 	f.WaitForJob(process, harness.ExitPaused)

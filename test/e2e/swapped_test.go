@@ -330,7 +330,7 @@ func TestContinuedRestoreKeepsOriginalsWrittenDuringItsPause(t *testing.T) {
 	origin := f.source
 	f.source, f.destinations = f.destinations[0], []string{origin}
 	require.NoError(t, os.RemoveAll(origin))
-	f.StartCluster()
+	f.startSlowCluster()
 	process, job := f.startCopy("--max-cost", "1")
 	f.RunCommand("job", "pause", job.ID)
 	f.WaitForJob(process, harness.ExitPaused)
