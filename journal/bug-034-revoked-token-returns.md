@@ -8,5 +8,5 @@
   old token.
 - **Cost:** A rotation, and a coordinator's first token check, fail while the work store is down. The work store has one more file.
 - **Test:** `TestRotationSurvivesALossOfState`.
-- **Second check:** A tester showed that a rotation by `36b45491` never reached the work store. Each coordinator now copies such a salt at its
+- **Second check:** It showed that a rotation by `36b45491` never reached the work store. Each coordinator now copies such a salt at its
   start (`TestTokenThatAnEarlierReleaseRotatedSurvivesALossOfState`).

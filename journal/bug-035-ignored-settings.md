@@ -8,5 +8,5 @@
   Parsing the settings with the INI library instead would have lost `export`, comments after a value, and the escapes that `init` writes.
 - **Cost:** None.
 - **Test:** `TestDollarSignInASettingIsText`, `TestSettingAfterASectionIsRejectedByName`.
-- **Second check:** A tester showed that `HOPCOPY_STATE_DIR=${NAME}/state`, taken as text, silently selected a new cluster. Only a `$` before a digit is
+- **Second check:** It showed that `HOPCOPY_STATE_DIR=${NAME}/state`, taken as text, silently selected a new cluster. Only a `$` before a digit is
   now text, and a reference to a variable is an error (`TestSettingThatRefersToAVariableIsRejectedByName`).

@@ -9,5 +9,5 @@
   table of a profile. Refusing all unknown columns would have rejected harmless ones such as `owner`.
 - **Cost:** Some files with numeric extra columns must rename them.
 - **Test:** `TestPricesThatCouldBeMisreadAreRejected`, and two rows of `TestLoadErrorNamesFileLineAndCause`.
-- **Second check:** A tester showed that stored prices with a text column and no `dst` kept an upgraded cluster from starting. Its nodes now read
+- **Second check:** It showed that stored prices with a text column and no `dst` kept an upgraded cluster from starting. Its nodes now read
   them as before, and only `cp` and `plan` reject them (`TestStoredPricesWithAnUnknownColumnStillStartTheCluster`).

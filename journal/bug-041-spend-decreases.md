@@ -6,7 +6,7 @@
 - **Fix.** At that timeout the ledger takes a floor: the most that lost records can have reported. Clients see the higher of the floor and the settled spend.
   The floor withholds nothing, and is forfeited only if the job stops below it. A new mark records it.
 - **Considered.** Waiting for the gateways blocks the status for minutes. Forfeiting at the timeout makes each failover during a boot cost money.
-- **Tried.** The whole commitment as the floor for booting gateways too. A tester's small job was then charged 3.9 times its invoice for a failover during its boot.
+- **Tried.** The whole commitment as the floor for booting gateways too. In a later check, a small job was then charged 3.9 times its invoice for a failover during its boot.
   A mark now follows each slow boot once that gateway spends, so a gateway that is booting in the restored records counts only with its VM time so far.
   Jobs whose first leases are under 0.5% of their cost keep the whole floor, and forfeit it only if they stop within seconds of that boot. Marks for them too shifted the random
   numbers of `TestSlowStoreKeepsItsRateAndDoesNotSlowTheOtherDestination` to 936 s, over its 934.5 s. Without any boot mark, seeds 1-6 take 930-935 s, so that limit is within the noise.

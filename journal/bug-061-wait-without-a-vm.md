@@ -6,7 +6,7 @@
 - **Fix.** A job is queued only if it could rent its endpoints once the other jobs have ended, and a cleanup always has a timeout. A failed job's cleanup has the short timeout of a cancel.
   A cleanup first serves the destinations whose regions have a VM.
 - **Considered.** Letting a cancel queue behind other jobs. It would reserve its whole cap for as long as they run.
-- **Tried.** The short timeout behind other jobs too. A tester showed that the skipped cleanup left the owner record, which locks out other clusters.
+- **Tried.** The short timeout behind other jobs too. An independent check showed that the skipped cleanup left the owner record, which locks out other clusters.
   A cleanup now [preempts](bug-084-queued-deadline-and-priority.md) an ordinary job, and waits a minute plus three boots.
 - **High priority.** A cleanup also preempts the newest high-priority job without a floor, if no ordinary job holds the region's or the account's VMs.
 - **Cost.** A cancel may restart another job's VMs. Behind a floor or a tight cap, it leaves its staged data and owner record for the cluster's next job. A job that is submitted long before its pool hosts join pauses, and needs a resume.

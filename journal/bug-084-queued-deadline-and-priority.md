@@ -6,7 +6,7 @@
 - **Fix.** A queued job with a floor is refused after the default retry time, or at its deadline if that is earlier. For a high-priority job, the newest ordinary jobs
   release all their VMs and queue, provided that it can then run.
 - **Considered.** Refusing at once. The other jobs may be about to end.
-- **Tried.** A first version let a dry run preempt a job at its stated cap, which then paused. It also ignored account-wide quotas, and failed for two waiting jobs. A tester found all three.
+- **Tried.** A first version let a dry run preempt a job at its stated cap, which then paused. It also ignored account-wide quotas, and failed for two waiting jobs. An independent check found all three.
   A job now gives way only if its slack is twice what the restart commits.
   The second version preempted for a job that still waited for the VMs of another high-priority job, or for an account-wide quota that jobs with a floor held.
   Those VMs now count as taken (`TestNoJobIsPreemptedForAHighPriorityJobThatCannotRun`).

@@ -7,4 +7,4 @@
 - **Fix:** Each of the four is an error that names the section. A `#` or `;` counts as a comment only after a space.
 - **Cost:** None.
 - **Test:** `TestAmbiguousSectionIsRejectedByName`.
-- **Second check:** A tester showed that even a quoted value could not contain ` #`. It now can (`TestQuotedValueMayContainACommentCharacter`).
+- **Second check:** It showed that even a quoted value could not contain ` #`. It now can (`TestQuotedValueMayContainACommentCharacter`).

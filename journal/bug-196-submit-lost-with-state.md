@@ -7,5 +7,5 @@
   A dry run does not wait. Nor does a job whose cap cannot pay for a mark, which stops without spending.
 - **Cost.** A submit waits for one write to the work store, which the job needed anyway. `cp --detach` fails while that store is not writable, although its job exists.
 - **Tests.** `TestSubmitOfANewJobIsAcknowledgedOnlyWithItsFirstMark`, `TestSubmitOfAJobThatCannotPayForAMarkIsAcknowledged`.
-- **Follow-up.** A tester found that Ctrl-C during this wait printed only `context canceled`, while the job ran. `cp` now looks the job up and names it
+- **Follow-up.** An independent check found that Ctrl-C during this wait printed only `context canceled`, while the job ran. `cp` now looks the job up and names it
   (`TestInterruptedSubmitNamesItsUnfinishedJob`).

@@ -1,6 +1,6 @@
 # A partner's symbolic link at the destination's root led a job into another partner's copy
 
-- **Found by** a model that tried a lead of the first testers.
+- **Found by** a model that tried a lead from the first independent checks.
 - **Symptom.** A partner created next week's directory as a link to another partner's copy. The job replaced a file there, and was `done`.
 - **Cause.** The fix of [bug 26](bug-026-swapped-symbolic-link.md) covers the paths below the root. The root's own path was resolved without a check.
 - **Fix.** A link in a destination's path must belong to root, to the process's user or to the owner of its target. A local client checks this before

@@ -7,7 +7,7 @@
 - **Problem.** A conditional write that found an object counted as a success only if that object had the provenance, was newer than the claim, and could be read.
   An outage during that read, a directory marker on a compatible server, and an object with 2 KB of metadata each failed the key. All three came from reading the code.
 - **Chosen.** The provenance decides wherever the object can have one, and the time elsewhere. An error of the comparison fails the call, which is repeated, and not the key.
-- **Cost.** 600 new objects to MinIO took 654 writes and 37 reads with b480bf6a, and 656 and 38 after this round's changes, in each of three runs.
+- **Cost.** 600 new objects to MinIO took 654 writes and 37 reads with b480bf6a, and 656 and 38 after these changes, in each of three runs.
 
 ## A version that only a fence has changed
 

@@ -44,7 +44,7 @@ And an excluded sentinel that one destination lacked got a retirement and a with
 
 ## Own writes that were counted as `adopted`
 
-A tester saw 23 in Azure after gateway kills. Nine jobs to Azurite and a Cloud Storage server, of 400 to 600 objects with up to 30 lost gateways, gave none, so that run's cause is not known.
+An independent check saw 23 in Azure after gateway kills. Nine jobs to Azurite and a Cloud Storage server, of 400 to 600 objects with up to 30 lost gateways, gave none, so that run's cause is not known.
 Removing all receipts of a job and marking it unfinished then tested the evidence for nine kinds of attributes and six of objects. Two causes remain:
 
 | Cause | Effect |

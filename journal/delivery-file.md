@@ -12,7 +12,7 @@ command line with twelve partners has 24 arguments whose order matters. Status a
 | Decoder | `pelletier/go-toml/v2`. Its decoder rejects repeated keys and tables with their line, and its syntax tree gives the order and the line of every other key | `BurntSushi/toml` reports undecoded keys without a line |
 | Flags in the file | Each top-level key sets the flag of its name, while cobra checks the arguments. That precedes the environment and the check of required flags, so a new flag needs no code | A struct with a field per flag would fall behind `cp` |
 | Order | The file's, for partners and for `include` and `exclude` | A decoded map has none, and sorted names would renumber the destinations |
-| An edit while a watch runs | It exits before its next submit, and its service restarts it | A warning was first: a tester withdrew a participant, and the running watch sent the data again |
+| An edit while a watch runs | It exits before its next submit, and its service restarts it | A warning was first: a check withdrew a participant, and the running watch sent the data again |
 
 TOML cannot repeat a key, so `include`, `exclude`, `include` cannot be interleaved. A partner's filter can.
 

@@ -47,5 +47,5 @@ Two copies count as one partner's if their sources and destinations are equal af
 That false refusal costs one flag; the other error discloses data. The check is a pure function at submit, and rents no VM.
 The destination's records stay, for jobs of other clusters.
 
-One case stays unguarded, which a tester showed: `latest` to `inbox/41` with a filter, then `latest` to `inbox/42` without one. It has the shape of
+One case stays unguarded, which an independent check showed: `latest` to `inbox/41` with a filter, then `latest` to `inbox/42` without one. It has the shape of
 `out/alice` and `out/bob`, so refusing it would refuse every second partner in one directory. Only a partner's name can tell them apart.

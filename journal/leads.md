@@ -1,4 +1,4 @@
-# Leads of the first testers
+# Leads from the first independent checks
 
 The models that found bugs 1 to 143 also listed what they had only read, or seen once. This is the result of each lead.
 

@@ -19,7 +19,7 @@ Each file names the submit time up to which it covers the jobs, so a lost or ove
 at a destination that is complete and has no deferred key, in a job that is no longer active. An idle poll reads none of this: with 1,500
 delivered runs it makes four requests to the source, and none to the cluster.
 
-The first version had a file for each filter, and only added to it. A tester narrowed a filter, ran `--delete-excluded` and restored the filter:
+The first version had a file for each filter, and only added to it. An independent check narrowed a filter, ran `--delete-excluded` and restored the filter:
 the old file still listed the run, which never came back. Now a job under another filter, or one that may have deleted, removes its directories.
 That let an outdated file undo a withdrawal, so [the restored filter now needs a flag](withdrawn-keys.md).
 A deletion is missed only if the cluster prunes its job before any watch has read it.

@@ -48,7 +48,7 @@ Shares of cores come from `/proc`, and waits from the gateways' own counters. Ti
 | Part GET; part PUT | 157, 247; 153, 197 | 158, 198; 155, 416 | 148, 1,094; 150, 310 | 148, 942; 156, 397 |
 | Listing page | 166, 243 | 178, 443 | 155, 245 | 169, 325 |
 
-"Before" is the code of this round's bug fixes. The two "after" columns predate the last changes of [the pacer](receiver-assigned-rates.md), and the last also the concurrent pages of the final check.
+"Before" is the code after the bug fixes that followed release `b480bf6a`. The two "after" columns predate the last changes of [the pacer](receiver-assigned-rates.md), and the last also the concurrent pages of the final check.
 
 **Why the last were last.** The copy has no long tail: the last machine ends within 3 s of 90%. With 56 gateways the last had the same bytes as the others, and the last source before had lost 18% of its cores to its host.
 With 252, the last relay had lost 23%, and the last gateway of East had the highest CPU time per byte. The tail is the finish: 10 to 22 s, whose end is a chain of about 38 dependent requests on one gateway per destination.
