@@ -65,25 +65,39 @@ func (g *Gateway) startCheck(finish *wire.FinishTask) *checkSlice {
 	return c
 }
 
+// sliceCounts holds the slices that were running when the step at time first advanced one. A slice that ends during
+// the step must not raise the rate of those that are advanced after it.
+type sliceCounts struct {
+	time time.Time
+	// Both are indexed by destination.
+	total     []float64
+	byGateway map[*Gateway][]float64
+}
+
+func (g *Gateway) countSlices() *sliceCounts {
+	counts := &g.data.sliceCounts
+	if counts.time.Equal(g.s.Now) {
+		return counts
+	}
+	*counts = sliceCounts{g.s.Now, make([]float64, g.data.countDestinations()), map[*Gateway][]float64{}}
+	for _, holder := range g.s.Provider.Running {
+		counts.byGateway[holder] = make([]float64, len(counts.total))
+		for _, task := range holder.Tasks {
+			if holder.data == g.data && task.check != nil {
+				counts.total[task.GetFinish().DestinationIndex]++
+				counts.byGateway[holder][task.GetFinish().DestinationIndex]++
+			}
+		}
+	}
+	return counts
+}
+
 // computeCheckRate returns the keys per second of each of the gateway's slices for a destination.
 func (g *Gateway) computeCheckRate(destinationIndex uint32) float64 {
-	countSlices := func(holder *Gateway) (count float64) {
-		for _, task := range holder.Tasks {
-			if task.check != nil && task.GetFinish().DestinationIndex == destinationIndex {
-				count++
-			}
-		}
-		return count
-	}
-	rate := g.data.CheckedKeysPerSecond / max(countSlices(g), 1)
+	counts := g.countSlices()
+	rate := g.data.CheckedKeysPerSecond / max(counts.byGateway[g][destinationIndex], 1)
 	if limit := g.data.MaxCheckedKeysPerSecond; limit > 0 {
-		var totalCount float64
-		for _, other := range g.s.Provider.Running {
-			if other.data == g.data {
-				totalCount += countSlices(other)
-			}
-		}
-		rate = min(rate, limit/max(totalCount, 1))
+		rate = min(rate, limit/max(counts.total[destinationIndex], 1))
 	}
 	return rate
 }

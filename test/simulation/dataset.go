@@ -96,6 +96,7 @@ type Dataset struct {
 
 	segments    []segment
 	listingLoad listingLoad
+	sliceCounts sliceCounts
 	// keyCount caches countKeys for the checks that start at keyCountTime.
 	keyCount     int64
 	keyCountTime time.Time
