@@ -67,3 +67,18 @@ The simulated store restarts a range's 20 busy minutes at every stall above 12 s
 
 Cursors kept more ranges busy, but a range that started late was left with most of the keys. They were dropped. Two defects that the timelines showed were fixed, and not measured apart: a new leader restarted the
 ramp from one task, and in the tail the plan released source VMs for the low byte rate, each of which took 24 paced tasks with it. **The worst of 50 is still 72%** (seed 9532).
+
+A later attempt varied the spread and the load, at a step of 250 ms. No variant is better on all seeds by more than the noise of about 2 points, so none was kept.
+
+| Tasks per range | Gain | Stripes of large objects | Seed 9522 | 9526 | 9531 | 9532 |
+|---|---|---|---|---|---|---|
+| **5** | **1.15** | **8** | 84.4% | 82.6% | 86.4% | 70.5% |
+| 5 | 1.15 | 128 | 81.4% | 79.1% | | 68.0% |
+| 5 | 1.3 | 128 | 79.4% | 82.4% | | 74.0% |
+| 5 | 1.25 | 8 | 85.6% | 82.9% | 87.8% | 71.3% |
+| 8 | 1.15 | 8 | 82.3% | 82.8% | 88.3% | 71.5% |
+| 8 | 1.22 | 128 | 81.7% | 84.1% | 87.7% | 72.0% |
+
+The guess was that eight stripes of large objects distort the medians at which ranges split; more stripes lost. In seed 9532 the stalls alone delay the second split until 8,040 s, against the ideal's 2,400 s.
+Even if every range then split after exactly 20 minutes, the requests would end after about 13,100 s, which is 93% of the ideal, and two more long stalls follow. Only a destination that kept its bucket busy during a
+stall of 30 s could avoid those restarts. That would tune the gateway to a rule of the model, and was not built.

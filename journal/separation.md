@@ -16,6 +16,8 @@ Every lease served all destinations, so one partner's outage stopped the other w
 - A failed store is tested by serving it again, because only a write shows that it works.
 - A destination that cannot be listed counts as empty, which bounds its catch-up. It gets nothing until another pass has listed it.
 
+Under a cap that binds, [the job's end decides](separation-under-a-binding-cap.md) whether and how a destination is separated.
+
 ## What failed
 
 | Seen | Cause | Rule |

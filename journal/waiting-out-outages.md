@@ -45,7 +45,7 @@ An hour's outage in the tail or the final check drew at most $5.60 from that, in
 
 With `--large-faults`, seeds 32001-32024 had a median of 90.3% before the reserve. All 12 runs above 90% ended for both destinations together. In 10 of the other 12, a separated one ended later: the cap paid for the catch-up,
 but then only on slow routes. In seed 32008 the healthy destination finished 13,000 s before the ideal's end, and the other 23,000 s after it (60%).
-That is the documented choice of serving healthy partners first, so it stays. A rule that weighs one partner's gain against the other's loss was not built.
+That is the documented choice of serving healthy partners first, so it stays. A rule that weighs one partner's gain against the other's loss was [built later](separation-under-a-binding-cap.md).
 
 Fresh seeds 33001-33030, with the reserve and the final check, had a median of **87.2%, so the goal of 90% is missed**. Six weak ones that ended for both destinations together were as weak before the reserve
 and the autonomy (77% to 89%), and their cause was not found. Without large faults, seeds 31001-31030 fell from 96.8% to 95.7% with the reserve and the final check, which misses 96%.
