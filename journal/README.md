@@ -4,7 +4,7 @@ Each entry records one design decision: the problem, the options with their numb
 of its time; the [manual](../README.md#documentation) describes today's. Start with [cost against throughput](cost-against-throughput.md),
 [recovery](recovery.md) and [the meaning of done](meaning-of-done.md).
 
-The *main job*, or *first target*, copies 100 TB in 90 million objects to two other providers. The *second target* is a copy of 15 PB with hundreds of VMs.
+The *main job*, or *first target*, copies 100 TB in 90 million objects to two other providers. The *second target* copies 15 PB in 6 billion objects to four destinations, on 300-400 gateways.
 Each `bug-NUMBER-*.md` file has one bug's symptom, cause and fix, and is not listed here.
 
 | Topic | Entries |
