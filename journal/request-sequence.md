@@ -85,6 +85,9 @@ Seconds in virtual time at 50 ms, each row with those above it:
 Three changes have no row. The test of an S3-compatible server overlaps the claim, which saves 5 requests in the trace of the real processes. The end of a job discards 16 uploads at a time instead of one, which was not timed.
 The check no longer divides up to 5,800 small receipt files among tasks, where it had begun at 732.
 
+Resolving an intent can rewrite a receipt file, and POSIX lets `readdir` omit a name that a rename replaces meanwhile. The delivery record and a merge would then lack that file.
+So the receipts are listed again if an earlier pass has left an intent. On tmpfs and on the machine's own disk, 300 such renames omitted no name; btrfs and NFS were not tried.
+
 **The 21 s were not reproduced.** With 252 gateways in virtual time, the old finish took 5.2 s. With the threshold lowered so that its 320 files were divided, it took 6.4 s, because each task opened a writer and listed the receipts.
 By the rule for segment sizes, the real job had about 1,000 files, so that is one cause. The others may be the one core of each gateway, and the benchmark's index, which one machine serves.
 

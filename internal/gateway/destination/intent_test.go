@@ -2,9 +2,14 @@ package destination
 
 import (
 	"context"
+	"iter"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,6 +18,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/gateway/compare"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
+	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/storetest"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -60,4 +66,45 @@ func TestIntentAttributesAFirstCopyInAStoreWithoutProvenance(t *testing.T) {
 	require.Equal(t, decision.ProvenanceNone, edited.Provenance)
 	require.Equal(t, decision.CopyUnmodified, intact.Copy)
 	require.Equal(t, decision.ProvenanceWritten, intact.Provenance)
+}
+
+// A racingListingStore omits the receipt files from a listing that overlaps the resolution of the intents. POSIX lets
+// readdir omit a name that a rename replaces meanwhile.
+type racingListingStore struct {
+	store.Store
+	// isResolving is set while the intents are listed.
+	isResolving *atomic.Bool
+}
+
+func (s racingListingStore) ListMetadata(ctx context.Context, directory string) iter.Seq2[string, error] {
+	if directory == "unconfirmed" {
+		s.isResolving.Store(true)
+		time.Sleep(time.Second)
+		s.isResolving.Store(false)
+	} else if strings.HasPrefix(directory, "receipts") {
+		if time.Sleep(time.Millisecond); s.isResolving.Load() {
+			time.Sleep(2 * time.Second)
+			return func(func(string, error) bool) {}
+		}
+	}
+	return s.Store.ListMetadata(ctx, directory)
+}
+
+func TestMarkerCountsAReceiptFileThatAnIntentHasRewritten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := startGateway(t, t.TempDir(), "a-3", "gateway")
+		published := storetest.NewObject("key", []byte("new"))
+		storetest.PutObjects(t, storetest.OpenWriter(t, g.target, "other"), published)
+		require.NoError(t, receipt.WriteFile(t.Context(), g.target, receipt.FileID{JobID: "a-1", Pass: &wire.Pass{}},
+			[]receipt.Receipt{{Key: "key", DestinationVersion: "old"}}))
+		intents := receipt.NewIntentLog(g.target.WriteMetadata)
+		defer intents.Close()
+		intent := receipt.Receipt{Key: "key", JobID: "a-2", Size: published.Source.Size, Checksum: published.Checksum}
+		require.NoError(t, intents.AppendIntents(1, intent)(t.Context()))
+
+		require.NoError(t, g.startListing())
+		g.target = racingListingStore{g.target, &atomic.Bool{}}
+		require.NoError(t, g.completeJob())
+		require.Len(t, g.readMarker().ReceiptFileCounts, 1)
+	})
 }

@@ -46,16 +46,24 @@ func (f *finisher) sealReceipts(ctx context.Context) error {
 	if err := steps.Wait(); err != nil {
 		return err
 	}
-	// The listings follow the revocation, after which no writer adds a file. Resolving intents changes no file's keys.
+	// The listings follow the revocation, after which no writer adds a file.
 	f.state.HasUnfinished = len(unfinished) > 0
 	f.discardSnapshot()
-	steps.Go(func() error { return f.resolveIntents(ctx) })
+	var mayHaveRewritten bool
+	steps.Go(func() (err error) {
+		mayHaveRewritten, err = f.resolveIntents(ctx)
+		return err
+	})
 	steps.Go(func() error {
 		_, err := f.listRecord(ctx)
 		return err
 	})
 	table, err := f.openTable(ctx)
-	if err := cmp.Or(steps.Wait(), err); err != nil {
+	if err = cmp.Or(steps.Wait(), err); err == nil && mayHaveRewritten {
+		f.discardSnapshot() // The listing of a directory may omit a file that is replaced during it.
+		table, err = f.openTable(ctx)
+	}
+	if err != nil {
 		return err
 	}
 	f.state.Record = table.NewRecordWriter(f.config.JobID).PlanBlocks(f.scan.GetSliceKeyCount(),
@@ -72,18 +80,18 @@ func (f *finisher) sealReceipts(ctx context.Context) error {
 }
 
 // resolveIntents must follow the revocation of the job's writers.
-func (f *finisher) resolveIntents(ctx context.Context) error {
-	err := receipt.ResolveIntents(ctx, f.target, f.config.JobID, f.pass, f.owner.Directories)
+func (f *finisher) resolveIntents(ctx context.Context) (mayHaveRewritten bool, _ error) {
+	mayHaveRewritten, err := receipt.ResolveIntents(ctx, f.target, f.config.JobID, f.pass, f.owner.Directories)
 	if errors.Is(err, receipt.ErrDeletionUndone) {
-		return outcome.WithClass(outcome.StateLost, err)
+		return mayHaveRewritten, outcome.WithClass(outcome.StateLost, err)
 	} else if err != nil {
 		f.config.Logger.Warn("resolving intents failed; the next job repeats it", "error", f.annotateError(err))
 	}
 	// Each publication has a receipt now, unless an unfinished job has made it.
 	if f.policy.DeliversOnce && !f.state.HasUnfinished && f.writers.isWholeRoot() {
-		return f.target.DeleteMetadata(ctx, store.PublicationDirectory)
+		return mayHaveRewritten, f.target.DeleteMetadata(ctx, store.PublicationDirectory)
 	}
-	return nil
+	return mayHaveRewritten, nil
 }
 
 func (f *finisher) warnOfCompactionFailure(err error) {

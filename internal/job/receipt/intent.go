@@ -69,7 +69,7 @@ func readUnconfirmed(destination store.Metadata, isSelected func(name string) bo
 // It keeps each intent file that needs another rewrite, or has a key outside directories.
 func ResolveIntents(ctx context.Context, destination store.Store, jobID string, completedPass *wire.Pass,
 	directories selection.Directories,
-) error {
+) (mayHaveRewritten bool, _ error) {
 	resolver := intentResolver{
 		destination:  destination,
 		jobID:        jobID,
@@ -86,14 +86,15 @@ func ResolveIntents(ctx context.Context, destination store.Store, jobID string, 
 	batches := pipeline.Batch(files, recordfile.MaxRecords, recordfile.MaxRecords,
 		func(file fileContent) int { return len(file.receipts) })
 	err := batches(ctx, func(batch []fileContent) error { return resolver.resolveFiles(ctx, batch) })
+	mayHaveRewritten = resolver.table != nil
 	if err != nil || len(names) == 0 {
-		return err
+		return mayHaveRewritten, err
 	}
 	if len(resolver.isKeptByName) == 0 && directories.IsWholeRoot() {
-		return destination.DeleteMetadata(ctx, unconfirmedDirectory)
+		return mayHaveRewritten, destination.DeleteMetadata(ctx, unconfirmedDirectory)
 	}
 	names = slices.DeleteFunc(names, func(name string) bool { return resolver.isKeptByName[name] })
-	return deleteFiles(ctx, destination, names)
+	return mayHaveRewritten, deleteFiles(ctx, destination, names)
 }
 
 // An intentResolver holds the state of ResolveIntents.

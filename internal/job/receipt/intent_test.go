@@ -58,7 +58,8 @@ func TestVerifyAcceptsOnlyPublishedPendingIntents(t *testing.T) {
 	_, outcomes := runVerify(t, destination)
 	require.Equal(t, expected, outcomes)
 
-	require.NoError(t, ResolveIntents(t.Context(), destination, "job", newFileID(4, 0).Pass, nil))
+	_, err := ResolveIntents(t.Context(), destination, "job", newFileID(4, 0).Pass, nil)
+	require.NoError(t, err)
 	require.Empty(t, destination.GetMetadataNames(unconfirmedDirectory))
 	_, outcomes = runVerify(t, destination)
 	require.Equal(t, expected, outcomes)
@@ -76,7 +77,8 @@ func TestIntentOfAnotherJobWithTheSameStartIsResolved(t *testing.T) {
 	intents[0].JobID = "canceled"
 	require.NoError(t, openIntentLog(t, destination).AppendIntents(pass.GetStartUnixNanos(), intents...)(t.Context()))
 	destination.PutObject("key", "second")
-	require.NoError(t, ResolveIntents(t.Context(), destination, "completed", pass, nil))
+	_, err := ResolveIntents(t.Context(), destination, "completed", pass, nil)
+	require.NoError(t, err)
 	_, outcomes := runVerify(t, destination)
 	require.Equal(t, []string{"key verified"}, outcomes)
 }
@@ -127,7 +129,8 @@ func TestIntentsSurviveAFailedResolutionAndCompaction(t *testing.T) {
 			}
 			return nil
 		}
-		require.ErrorIs(t, ResolveIntents(t.Context(), destination, "job", pass, nil), store.ErrUnavailable, failingMethod)
+		_, err := ResolveIntents(t.Context(), destination, "job", pass, nil)
+		require.ErrorIs(t, err, store.ErrUnavailable, failingMethod)
 	}
 	destination.Intercept = nil
 	require.NoError(t, compactRuns(t, destination, "next"))
