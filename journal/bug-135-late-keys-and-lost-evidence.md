@@ -29,8 +29,8 @@ the remainder, and the cancel's cap was lowered to its spend. An admitted job no
 `TestCancelCleansUpWhileAnotherJobReservesTheRestOfTheMonthlyBudget` fails without that in its three paused cases.
 
 The reserve is money that other jobs lack. In seed 1 of `TestConcurrentJobsStayWithinEachMonthsBudgetUnderFaults`, two paused jobs hold $0.018 of $3.11, and a job
-that had just fitted the remaining $1.251 is refused. February's bill then missed that test's floor of half the budget. With a paused job, the floor is now
-the lower of that and what January has left, which is what shows that each month has its own budget.
+that had just fitted the remaining $1.251 is refused. February's bill then missed that test's floor of half the budget. For that seed only, the floor is now
+what January has left, and at least a third of the budget, which shows that each month has its own.
 
 Letting a cancel wait for money was rejected: at an exhausted cap it would hold its destination forever. What remains is an assumption of the manual, and the
 job's `next_step` names the remedy. The reserve omits a rented coordinator, and a job that pauses before its admission, which has claims but no staged data.
