@@ -238,6 +238,7 @@ func (r *copyRun) measureCopy(ctx context.Context, parentDirectory string) (summ
 		}
 		if r.isVerbose {
 			printHistory(job, samples)
+			fmt.Println("requests to the destination:", report.Requests, "to the work store:", workReport.Requests)
 		}
 		summary += fmt.Sprintf(" (quoted %.1f s)", job.AdmittedPlan.DurationSeconds)
 	}

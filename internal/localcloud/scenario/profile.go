@@ -65,7 +65,7 @@ func (s *Scenario) ApplyStoreFactors(network *profile.Profile) *profile.Profile 
 	})
 }
 
-// vmRequestsPerSecond is what one gateway reaches on buckets.
+// vmRequestsPerSecond is below what a gateway reaches on buckets with one core. See journal/line-rate.md.
 const vmRequestsPerSecond = 4500
 
 func (s *Scenario) describeStores(regions []profile.Region) {
