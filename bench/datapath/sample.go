@@ -80,7 +80,8 @@ func (r *copyRun) startSampling(ctx context.Context) (stop func() []sample) {
 
 // describeSteadyState returns "" for a copy that is too short to have one.
 func describeSteadyState(samples []sample, final storeReport) string {
-	samples = slices.DeleteFunc(samples, func(s sample) bool {
+	allSamples := samples
+	samples = slices.DeleteFunc(slices.Clone(samples), func(s sample) bool {
 		share := float64(s.receivedBytes) / float64(final.PresentBytes)
 		return share < steadyStartShare || share > steadyEndShare
 	})
@@ -96,10 +97,13 @@ func describeSteadyState(samples []sample, final storeReport) string {
 	if objectsPerByte > 1.0/maxSmallObjectBytes {
 		unit, unitsPerSecond = "CPU-µs/object", 1e6/(float64(size)*objectsPerByte)
 	}
-	text += "; " + unit + " and peak MiB:"
+	text += "; " + unit + " when steady, for the whole job, and peak MiB:"
+	// The source runs ahead of the destination, so the steady state of a short job omits a part of its work.
+	steadyShare, finalTimes := float64(size)/float64(final.PresentBytes), allSamples[len(allSamples)-1].cpuTimes
 	for _, role := range slices.Sorted(maps.Keys(first.cpuTimes)) {
-		text += fmt.Sprintf(" %s %.3g %d", role, (last.cpuTimes[role]-first.cpuTimes[role]).Seconds()*unitsPerSecond,
-			last.peakRSS[role]>>20)
+		text += fmt.Sprintf(" %s %.3g %.3g %d", role,
+			(last.cpuTimes[role]-first.cpuTimes[role]).Seconds()*unitsPerSecond,
+			(finalTimes[role]-allSamples[0].cpuTimes[role]).Seconds()*unitsPerSecond*steadyShare, last.peakRSS[role]>>20)
 	}
 	return text
 }
