@@ -90,6 +90,7 @@ func runWeek(ctx context.Context, site *week.Site) error {
 		fmt.Printf("percentile %d: %.2f times its bound; %s of %v arrived after %.2f s, bound %.2f s\n", percentile,
 			computeRatio(arrival), arrival.Run, arrival.Size, arrival.Latency.Seconds(), arrival.Bound.Seconds())
 	}
+	printStages(report.Arrivals)
 	lateCount := 0
 	for _, arrival := range report.Arrivals {
 		if arrival.Latency > arrival.Bound {
@@ -133,6 +134,21 @@ func runWeek(ctx context.Context, site *week.Site) error {
 		)
 	}
 	return err
+}
+
+// printStages divides the latencies of arrivals at the submit and at the first plan of their jobs.
+func printStages(arrivals []week.Arrival) {
+	secondsByStage := make([][]float64, 3)
+	for _, a := range arrivals {
+		for index, duration := range []time.Duration{a.SubmitDelay, a.PlanDelay - a.SubmitDelay, a.Latency - a.PlanDelay} {
+			secondsByStage[index] = append(secondsByStage[index], duration.Seconds())
+		}
+	}
+	for index, stage := range []string{"sentinel to submit", "submit to plan", "plan to arrival"} {
+		seconds := slices.Sorted(slices.Values(secondsByStage[index]))
+		fmt.Printf("%s: median %.2f s, 90th percentile %.2f s, worst %.2f s\n",
+			stage, seconds[len(seconds)/2], seconds[len(seconds)*9/10], seconds[len(seconds)-1])
+	}
 }
 
 // runYear times the same runs before and after a year of others.

@@ -49,6 +49,7 @@ func (s *Site) startFakeCloud(regions []string) error {
 	s.cloud = fakecloud.Start(owner, fakecloud.Config{Regions: regions, VCPUQuotas: quotas, BootDelay: s.BootTime / 2})
 	s.cleanups = append(s.cleanups, owner.cleanups...)
 	s.cli = harness.CLI{Binary: s.Binary, Environment: s.cloud.WriteHome(filepath.Join(s.Directory, "home"))}
+	s.cli.Environment = append(s.cli.Environment, "AWS_CA_BUNDLE=") // The SDK would parse it for each new client.
 	return nil
 }
 

@@ -40,6 +40,8 @@ type Arrival struct {
 	Size units.Bytes
 	// Latency is the time from its sentinel at the source to the last partner's.
 	Latency time.Duration
+	// SubmitDelay and PlanDelay end at those events of Job, and start like Latency.
+	SubmitDelay, PlanDelay time.Duration
 	// Bound is one poll, two boots and 1.2 times the transfer time of the run at the rate of its first quote.
 	Bound time.Duration
 	// Job is the first that was admitted with the run.
@@ -204,6 +206,12 @@ func (s *Site) describeArrival(r *run, jobs []harness.Job) Arrival {
 		if rate := units.Gbps(job.AdmittedPlan.ThroughputGbps); rate > 0 && slices.Contains(job.Directories, r.name) {
 			arrival.Job = job
 			arrival.Bound = s.PollInterval + 2*s.BootTime + units.ConvertSeconds(1.2*float64(r.size)/rate.BytesPerSecond())
+		}
+	}
+	for kind, delay := range map[string]*time.Duration{"submitted": &arrival.SubmitDelay, "planned": &arrival.PlanDelay} {
+		if events := arrival.Job.FindEvents(kind); len(events) > 0 {
+			eventTime, _ := time.Parse(time.RFC3339Nano, events[0].Time) // The CLI has formatted it.
+			*delay = eventTime.Sub(r.finishTime)
 		}
 	}
 	return arrival
