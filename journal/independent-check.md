@@ -779,3 +779,31 @@ These describe 69726324.
    [Fixed](bug-103-etag-forms.md#two-etags-of-one-directory-marker); the same script then passed.
 
 Two alarms were errors of the scripts, which were corrected: they took the page's `replaced` for a status, and looked for `has_inexact_counts` in the job instead of its destinations.
+
+## Review of the changes after 69726324
+
+A model that wrote none of these commits read them, apart from the renames, the moved fixtures and the benchmarks. It started no cluster.
+`go test -race` passed for `gateway`, `gateway/destination` and `job/receipt`, and for the model's seeds 1300001-1300100.
+The model needed `GOMAXPROCS=1` for that: with more, the Go runtime crashed in a timer of a `synctest` bubble, before any race was reported.
+
+| Change | Result |
+|---|---|
+| Overlapping requests at a job's start and finish | Each change still follows its fence check, and the marker its record. **One finding:** the receipts were listed while an intent could rewrite one. [They are now listed again](request-sequence.md#second-round) |
+| No lookup of one key per receipt file | The object step requires each key of the pass, also with a file list, globs, directories or deferred keys. The lookup remains with failures and in an early check |
+| Withdrawn keys; the reserve of a cancel; sentinels; the work store's identity; throttling; slow links | No finding |
+| Separation under a binding cap | It changes plans, and no limit of the ledger. A postponement ends by half of the retry timeout |
+| `job report --destination` | It shows `done` without a marker if keys failed only elsewhere. That includes a destination whose last comparison found no gateway in time, so that only its receipts were counted |
+
+| Changed test | As strict? |
+|---|---|
+| `TestConcurrentJobsStayWithinEachMonthsBudgetUnderFaults` | **No.** Its floor fell for each seed with a paused job, in one from 50% of the budget to 5%. Now only seed 1 has a lower one, of 36% |
+| The histories of listed sentinels, and their oracle | Stricter: the copy must stay |
+| The oracle of results and of a watch | Yes. A refusal is accepted only without a route, and only a job for a parent directory covers a run too |
+| The model's jobs after a withdrawal | They pass `--resend-withdrawn`, so only unit and end-to-end tests check the refusal |
+| The test of bug 135 | Stricter: it also requires the remedy. The test that matched known issues to tests had nothing left to match |
+| `TestExhaustedDescriptorLimitIsNamed` | Yes for the new refusal. The warning of a running cluster now has only a unit test |
+| `TestListingResumesAfterACrash`, six slowed copies, the held rental, `TestKilledCommandReservesNoBudgetFromTheNextOne` | Yes. No assertion changed |
+| Two tests of the heuristic solver | Yes. They keep their problems and tolerances |
+| `.ci/run` | It runs the same tests. Property tests get no new cases there |
+
+The fourth promise now says "a verified one", which is the original requirement. The conditions of a cancel moved from the known issues to the limits.
