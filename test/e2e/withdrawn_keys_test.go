@@ -19,6 +19,7 @@ func TestDestinationsRecordKeepsAnotherClusterFromSendingWithdrawnKeys(t *testin
 	withdrawal := f.copyLocations(
 		0,
 		append(f.formatRootPair("inbox"), "--exclude", "S2/", "--delete", "--delete-excluded")...)
+	require.NoError(t, f.CLI.StopCluster())
 	f.CLI.StateDirectory = t.TempDir()
 	f.StartCluster()
 	for _, prefix := range []string{"inbox", "inbox/run", ""} {
