@@ -61,6 +61,27 @@ The weeks in [the manual](../docs/performance.md#the-watch) miss the latency goa
 buckets at 10 ms a request. A job of 5 MB takes 6 s in directories and 12 s in buckets at 50 ms, which suggests about 100 sequential requests.
 Those were not traced. The 99th percentile is 2.8 and 7.7 s late, which a real boot time would absorb; no week with one was run.
 
+`bench/week` now divides each latency. For 12 runs in buckets on two shared cores, the median and the worst were 0.67 and 0.97 s from the sentinel to the submit,
+4.34 and 8.94 s from there to the plan, of which the boot is 2 s, and 3.35 and 8.43 s from there to the arrival. So neither the poll nor batching makes runs late.
+Both later stages double in the late runs. I suspect the CPU time of 13 new processes for each job, but did not show that.
+
+## The fake cloud
+
+`-fake-cloud` rents the coordinator, its standby and the gateways, with one S3 server for each of 13 regions. One of five attempts at 100 runs finished, all on an overloaded machine:
+
+| Attempt | Result |
+|---|---|
+| 30 kills in 8 minutes, 4 VMs per region | No delivery in five minutes. Boots took about as long as the 48 s between two kills of the coordinator. Stopped |
+| 12 kills, 2 VMs; then the same on two cores | The queue reached about 30 jobs, and deliveries almost stopped. Stopped |
+| No kills, 4 VMs | Stopped at 26 delivered runs, to leave the CPU to the next |
+| 12 kills in 8 minutes, 4 VMs, without `AWS_CA_BUNDLE` | Exact shares, 70 jobs and 305 VMs. Egress $0.184 and gateways $0.022, against $0.188 and $0.002 for one batch. Coordinators $0.031 at their unscaled price; ledger $1.51 |
+
+In the collapse, 86% of the watch's CPU samples and 38% of the coordinator's were the delegation of credentials. The watch sends one for each location of each active job every 2 s,
+queued jobs included, and loads the SDK's configuration up to three times for it. The machine's environment named a CA bundle of 220 kB, which each load parsed. The benchmark now clears that variable.
+The product was not changed: a backlog still costs jobs times locations requests, and a user with such a bundle would see the same load.
+
+After a takeover, the successor could not pass its predecessor's VMs to a queued job. It logged a failed start for each, and rented new ones.
+
 ## Outages
 
 With one partner's store down, each new job waited for it and held VMs, until the healthy partners got none. The watch now omits a partner
