@@ -18,7 +18,8 @@ const (
 	// continues while its gain is positive.
 	minStartGain = 0.1
 	// minGainChange is the further gain for which the served destinations get another part of the slack.
-	minGainChange = 0.03
+	minGainChange   = 0.03
+	minBlockedShare = 0.75
 	// A separation leaves enough slack to wait for the rest of its outage and to start again: waitCostShare of the
 	// remaining cost, and the fleet's VMs for waitDelayCount times Timers.FleetChangeDelay.
 	waitCostShare  = 0.0025
@@ -68,6 +69,13 @@ func isOutageOnly(separation *wire.Separation) bool {
 		(separation.GetTrailingMask() == 0 || separation.GetTrailingShare() == 1)
 }
 
+// isBlockedByOutage reports whether the destinations that are down lack at least minBlockedShare of the payload of r.
+// Otherwise a job that waits for them still sends its other subsets, which a gain does not allow for.
+func isBlockedByOutage(r *Request) bool {
+	blocked := Work{Demands: wire.RestrictDemands(r.job.Expected.Demands, r.job.Partition.Separation.GetDownMask())}
+	return float64(blocked.SumPayloadBytes()) >= minBlockedShare*float64(r.job.Expected.SumPayloadBytes())
+}
+
 // buildRecoveredRequest returns the request for the work of r once all of its regions have VMs again.
 func buildRecoveredRequest(r *Request, capacities estimator.Capacities) quote.Request {
 	request := r.buildQuoteRequest(capacities)
@@ -91,7 +99,7 @@ func assessSeparation(r, served, covered *Request) Outlook {
 		return Outlook{IsCapBinding: !IsUnreachable(err)}
 	}
 	outlook := Outlook{IsCapBinding: !math.IsInf(float64(together.MarginalPrice), 1)}
-	if !isOutageOnly(r.job.Partition.Separation) {
+	if !isOutageOnly(r.job.Partition.Separation) || !isBlockedByOutage(r) {
 		return outlook
 	}
 	request := served.buildQuoteRequest(served.estimates.Persistent)
