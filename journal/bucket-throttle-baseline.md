@@ -86,3 +86,21 @@ Percentages of the possible rate under 10% errors, and throttled by an overloade
   sequential requests now lower no limit, and it takes 4-17 s more. Part of that is the retries themselves.
 - **Open:** a probe that underestimates the baseline slows growth for a minute. One of eight seeds with 1,024 senders got 63%, and the others 93-94%.
   Two gateways that share only 50 requests/s are throttled 6%.
+
+## Errors among the first requests
+
+One of three real jobs with 10% errors took 114 s instead of about 50. In virtual time, 10 of 48 jobs took 14-32 s more than the 47 s without errors. A trace showed three errors among a job's first 16 requests, which counted as certain
+overload and dropped the unused limit from 256 to 10. The probe then restored only that, and under a baseline the limit grows by a tenth per 280 responses.
+
+A cell has the percent of the possible rate in the 35 s after a light start, for 24 seeds, or the percent throttled by an overloaded bucket.
+
+| The first decrease needs 16 throttled responses | 200 senders after the start | Gateways that share a limit |
+|---|---|---|
+| Never | 1-2 for five seeds, and 76-98 | 8 with 64 senders: 3-7. 32 with 24 senders: 2-5 |
+| While half of the limit is unused | 88-99 | 8 with 64 senders: 3-9, mostly 7 |
+| Below 32 concurrent requests | 88-99 | 32 with 24 senders: 3-11 |
+| **Below a mean of 8 concurrent requests** | 86-99 | 32 with 24 senders: unchanged. With 6 senders: 1 instead of 3-5 |
+
+Afterwards the slowest of 48 jobs took 53 s; other changes had shortened each by about 3 s. Resuming the growth whenever a probe raises the baseline gained nothing.
+
+**Open:** 1,024 senders at a latency of 1 s get 77-87% under 10% errors. Eight gateways with 24 senders each are throttled 2-9%, and one gateway up to 14% in its first 30 s.

@@ -65,4 +65,4 @@ A body of up to 12 KiB now shares one write with its headers, the request bypass
 the destination's profile. Two alternating runs at a load of 300, on shared cores, gave 280 and 252 µs at the source against 405 and 438 for b480bf6a,
 and 297 and 322 against 465 and 463 at the destination: **0.57-0.70, so the goal is still missed**, and no gain is shown. The limit of requests in flight had risen
 from 1,024 to 16,384 meanwhile. A gateway without CPU time then opened 3,000-5,200 connections instead of 2,000-2,300, and TLS handshakes were 7-12% of its profile.
-The SDK's signer is 13%. The next step is a limit that stops growing when the rate does.
+The SDK's signer is 13%. A limit that follows the CPU time [showed no gain](line-rate.md#changes).
