@@ -33,6 +33,7 @@ on the finished code.
 | 4 MB objects, Gbps | rclone's 10.76, 7.91, 10.05 | 8.35, 8.40, 8.68 | 8.34, 10.06, 9.64 | 0.78, 1.27, 0.96, so met in one of three |
 | 4 KiB objects a second | Twice rclone's 2,573, 2,447, 2,986 | 7,000-7,600 in other rounds | 9,749, 14,880, 12,709 | Met: 3.8, 6.1, 4.3 |
 
+A test suite may have shared the eight vCPUs during the last round of the first and third rows, and during the rounds on ext4.
 The jobs with stalls had 6,000 objects of 15 kB at 100 ms, and ran side by side. Without stalls they took 34 s, and 59-65 s on the overloaded cores, where `b480bf6a` took 77 s.
 
 ## Why the goals are missed
