@@ -130,3 +130,18 @@ func TestSlackOfACatchUpIsNotHeldByGateways(t *testing.T) {
 	require.Equal(t, "down", job.Destinations[1].Separation)
 	assert.Less(t, units.Money(job.CommittedNanodollars-job.SpentNanodollars), units.RoundUpUSD(1.7))
 }
+
+func TestSecondOutageDoesNotPauseASeparationThatTheCapCoversOnlyInPart(t *testing.T) {
+	s := newOutlookScenario(t, 0.116, linkTerms{
+		"source east": {Price: directPrice, RatePerVM: 3}, "east west": {Price: 0.05, RatePerVM: 10},
+		"relay east": {Price: 0.5, RatePerVM: 10},
+	})
+	s.cutOffWest()
+	s.RunUntil(func() bool { return s.CountEvents("separated") > 0 })
+	for _, region := range []string{"source", "relay"} {
+		s.Network.LinkFactors[profile.LinkKey{Src: region, Dst: "east"}] = 0
+	}
+	s.RunFor(outlookOutage)
+	clear(s.Network.LinkFactors)
+	s.requireEnd(done)
+}

@@ -94,6 +94,32 @@ func assessSeparation(r, served, covered *Request) Outlook {
 	if !r.isFastestUnderCap() {
 		return Outlook{}
 	}
+	outlook := compareWithWaiting(r, served)
+	if !isOutageOnly(r.job.Partition.Separation) {
+		return outlook
+	}
+	requiredCap, err := computeRequiredCap(covered)
+	switch {
+	case outlook.gain > 0 && err == nil && requiredCap > *r.job.Quote.MaxCost:
+		outlook.funding = incrementalFunding
+	case outlook.gain <= 0 && exceedsCap(covered.buildOptimisticRequest()):
+		// That includes a gain that cannot be computed now. The job waits instead of pausing.
+		outlook.funding, outlook.IsUnaffordable = incrementalFunding, true
+	case outlook.IsCapBinding && outlook.gain > 0:
+		outlook.funding = limitedFunding
+	default:
+		outlook.funding = proportionalFunding
+	}
+	return outlook
+}
+
+func exceedsCap(request quote.Request) bool {
+	_, err := quote.Compute(request)
+	return err != nil && !IsUnreachable(err)
+}
+
+// compareWithWaiting returns the outlook of r without its funding.
+func compareWithWaiting(r, served *Request) Outlook {
 	together, err := quote.Compute(buildRecoveredRequest(selectUnfinished(r), r.estimates.FaultFree))
 	if err != nil {
 		return Outlook{IsCapBinding: !IsUnreachable(err)}
@@ -126,17 +152,6 @@ func assessSeparation(r, served, covered *Request) Outlook {
 	}
 	if outlook.IsCapBinding && !outlook.IsProfitable() {
 		outlook.WaitTime = together.TransferTime
-	}
-	requiredCap, err := computeRequiredCap(covered)
-	switch {
-	case outlook.gain > 0 && err == nil && requiredCap > *r.job.Quote.MaxCost:
-		outlook.funding = incrementalFunding
-	case outlook.gain <= 0 && !fitsCap(covered.buildOptimisticRequest()):
-		outlook.funding, outlook.IsUnaffordable = incrementalFunding, true
-	case outlook.IsCapBinding && outlook.gain > 0:
-		outlook.funding = limitedFunding
-	default:
-		outlook.funding = proportionalFunding
 	}
 	return outlook
 }
@@ -217,9 +232,10 @@ func fundSeparation(r *Request, result *Result) (*Request, error) {
 	}
 	outlook := result.Outlook
 	if outlook.funding == incrementalFunding {
-		if result.catchUpCost, err = limitSlack(r, served, outlook.slackShare); err == nil {
-			return served, nil
+		if result.catchUpCost, err = limitSlack(r, served, outlook.slackShare); err != nil {
+			served.job.Reserve += catchUpCost // Unlike Spent, it cannot pause the job.
 		}
+		return served, nil
 	}
 	result.catchUpCost = catchUpCost
 	shareSlack(covered, catchUpCost)
