@@ -24,3 +24,38 @@ An extracted file still has a new version, so only the bucket cases reach the co
 It now checks before every call, at the cost of one more round trip on the same connection. A cached check was not built: the transport redials without
 an error, so a call could reach a replaced coordinator unchecked. Against a running cluster of `36b45491`, `job list` exited with 2 and named the mismatch,
 and `cluster down` stopped it.
+
+## A live upgrade
+
+A fixture is an extracted archive, so its files have new versions and none of its jobs was killed. A separate script therefore ran each released binary:
+one done, one paused and one killed job, of 63 uneven objects to two destinations, with an `--exclude`, a sentinel and, after `c4617ce`, a destination filter.
+It killed all processes, started the new build, and applied only the changelog's steps. The killed job was not paused first, which is stricter than those.
+
+| Cluster and stores | Jobs | Copies that were written again | Differing report rows of the done and paused jobs, without `time` |
+|---|---|---|---|
+| Local, directories on ext4 | 9 | 0 | 0 |
+| Local, directories on tmpfs | 9 | 0 | 0 |
+| Local, an S3 server | 9 | 0 | 0 |
+| One coordinator and a pool, directories and work store on ext4 | 9 | 0 | 0 |
+| The same on tmpfs, where one job was done before its kill | 9 | 0 | 0 |
+
+Each job ended `done` with exactly its selection, byte for byte, and passed `verify`. A repeated `cp` wrote no object. Before `work-store init`,
+`job list` and `job report` exited with 1 and named that command; after it, the running coordinator and gateways continued without a restart.
+Cloud Storage, Azure, three coordinators and a rented cluster were not upgraded.
+
+On tmpfs, a resumed job of `36b45491` or `b480bf6a` reported its own earlier copies as `unchanged`, and `history` listed them as `adopted`. That looked like lost
+attribution in the migration, but ext4 gave `copied` for all of them. A source version on tmpfs now includes a CRC, so the first job there hashes each copy again.
+
+## The manual of `b480bf6a`
+
+| Compared with the new build | Differences |
+|---|---|
+| The console blocks of its seven task pages | One line of text: a slow link's `Bottleneck` has a longer explanation |
+| `--help` of 31 commands | No command or flag is gone. `--existing` and `--retry-for` have new defaults, and `--gateway-buffer` is larger beside a bucket |
+| Exit codes and JSON fields of 41 commands | The repair of an altered copy exits with 1, and `--existing revert` with 2. `job report --destination` has no bill lines and no `labels` |
+| The CSV report | A last column, `partner` |
+| 31 metrics with their labels; all metric, variable and JSON names in the source | None is gone |
+| `job.proto` | Only the names of `ExistingPolicy` 0 and 3 |
+
+The changelog had no step for the column, the labels and tmpfs. A fresh clone passed `demo` and `go install ./cmd/hopcopy`, and
+`go install github.com/hopcopy/hopcopy/cmd/hopcopy@main` worked with that URL redirected to a local bare repository.
