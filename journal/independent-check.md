@@ -792,7 +792,7 @@ The model needed `GOMAXPROCS=1` for that: with more, the Go runtime crashed in a
 | No lookup of one key per receipt file | The object step requires each key of the pass, also with a file list, globs, directories or deferred keys. The lookup remains with failures and in an early check |
 | Withdrawn keys; the reserve of a cancel; sentinels; the work store's identity; throttling; slow links | No finding |
 | Separation under a binding cap | It changes plans, and no limit of the ledger. A postponement ends by half of the retry timeout |
-| `job report --destination` | It shows `done` without a marker if keys failed only elsewhere. That includes a destination whose last comparison found no gateway in time, so that only its receipts were counted |
+| `job report --destination` | It shows `done` without a marker if keys failed only elsewhere. That includes a destination whose last comparison found no gateway in time, so that only its receipts were counted. Fixed: the job's reason now names that timeout, and then no destination without a marker is `done`. A flag for each destination would be more exact, but needs a new field in the records |
 
 | Changed test | As strict? |
 |---|---|

@@ -58,7 +58,8 @@ func HideOtherDestinations(job *hopcopyv1.Job, reportedIndexes []int) *hopcopyv1
 	return shown
 }
 
-// failedObjectsPattern matches the reason of a job that has processed its whole listing, and failed only by its keys.
+// failedObjectsPattern matches the reason of a job that has processed its whole listing, has passed the final check
+// of every destination, and failed only by its keys.
 var failedObjectsPattern = regexp.MustCompile(`^\d+ of \d+ objects failed(;|$)`)
 
 // isDestinationDone reports whether job would be done if it had only the destination with progress.

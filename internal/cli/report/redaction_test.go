@@ -47,6 +47,7 @@ func TestReportOfOneDestinationHasItsOwnState(t *testing.T) {
 		done, failed    = hopcopyv1.JobState_JOB_STATE_DONE, hopcopyv1.JobState_JOB_STATE_FAILED
 		paused, running = hopcopyv1.JobState_JOB_STATE_PAUSED, hopcopyv1.JobState_JOB_STATE_RUNNING
 		failedKeyReason = `1 of 2 objects failed; the first is "key": denied`
+		uncheckedReason = "1 of 2 objects failed, and the final check of a destination found no gateway in time"
 	)
 	type counts = hopcopyv1.ObjectCounts
 	for name, test := range map[string]struct {
@@ -57,6 +58,7 @@ func TestReportOfOneDestinationHasItsOwnState(t *testing.T) {
 		expected   hopcopyv1.JobState
 	}{
 		"a key failed elsewhere":     {failed, failedKeyReason, &counts{Copied: 2}, false, done},
+		"a final check timed out":    {failed, uncheckedReason, &counts{Copied: 2}, false, failed},
 		"a key failed here":          {failed, failedKeyReason, &counts{Copied: 1, Failed: 1}, false, failed},
 		"a sentinel is withheld":     {failed, failedKeyReason, &counts{Copied: 1, Deferred: 1}, false, failed},
 		"an earlier release":         {failed, failedKeyReason, nil, false, failed},

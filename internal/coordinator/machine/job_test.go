@@ -15,6 +15,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
+	"github.com/hopcopy/hopcopy/internal/provision"
 	"github.com/hopcopy/hopcopy/internal/wire"
 	"github.com/hopcopy/hopcopy/test/simulation"
 )
@@ -275,6 +276,21 @@ func TestFailedObjectsFailTheJobAfterAllOthers(t *testing.T) {
 	assert.EqualValues(t, 197, job.Destinations[1].ObjectsVerified)
 	assert.EqualValues(t, allDestinations, s.data.FinishedMask)
 	assert.Zero(t, s.data.CompletedMask)
+}
+
+func TestFailedJobReportsAFinalCheckWithoutAGateway(t *testing.T) {
+	s := newScenario(t, 20*units.GB, 3)
+	for _, object := range s.data.Objects {
+		object.VerifiedMask = 0b01
+	}
+	s.data.Objects[195].IsUnreadable = true
+	s.startJob(0)
+	s.RunUntil(func() bool { return s.data.Objects[0].VerifiedMask == allDestinations })
+	region := s.spec.Destinations[0].Region
+	s.Provider.StartErrors[region] = provision.ErrNoCapacity
+	s.killGateways(s.id, region)
+	assert.Contains(t, s.requireEnd(failed).Reason,
+		"1 of 200 objects failed, and the final check of a destination found no gateway in time; ")
 }
 
 func TestJobWithAFailedObjectRepairsALostOne(t *testing.T) {

@@ -38,9 +38,13 @@ func (j *job) checkCompletion() {
 		awaitRestores(j)
 	case j.progress.Pass.FailedObjects > 0:
 		// A pass that ends with its listing has just compared every object.
-		if j.record.Phase == phaseList || j.finisher.CheckFailedPass() {
+		mayEnd, isChecked := true, true
+		if j.record.Phase != phaseList {
+			mayEnd, isChecked = j.finisher.CheckFailedPass()
+		}
+		if mayEnd {
 			j.pass.DeferWithheldSentinels()
-			j.end(stateFailed, causeOther, j.pass.DescribeFailures())
+			j.end(stateFailed, causeOther, j.pass.DescribeFailures(isChecked))
 		}
 	default:
 		j.finisher.ReopenFinished()

@@ -101,8 +101,8 @@ func (f *Finisher) FinishEarly(remainingTime time.Duration) (hasReopened bool) {
 }
 
 // CheckFailedPass has each destination look for lost objects and freed names before a pass with failed objects ends its
-// job. It reports whether all have done so. One that gets no gateway delays the end only for a while.
-func (f *Finisher) CheckFailedPass() (isChecked bool) {
+// job. One that gets no gateway delays the end only until isCheckOverdue, so mayEnd does not imply isChecked.
+func (f *Finisher) CheckFailedPass() (mayEnd, isChecked bool) {
 	p := f.pass
 	// A completion marker has let the recipient edit the objects.
 	doneMask := f.failedPassMask | p.record.FinishedMask | p.record.CompletedMask
@@ -113,10 +113,10 @@ func (f *Finisher) CheckFailedPass() (isChecked bool) {
 		}
 	}
 	if doneMask == p.getSpec().ComputeFullMask() {
-		return true
+		return true, true
 	}
 	dispatch.AssignFinishTasks(p.dispatcher, doneMask, dispatch.CheckFailedPass)
-	return !p.dispatcher.HasTasks() && f.isCheckOverdue()
+	return !p.dispatcher.HasTasks() && f.isCheckOverdue(), false
 }
 
 func (f *Finisher) isCheckOverdue() bool {

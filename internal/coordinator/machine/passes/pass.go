@@ -238,8 +238,9 @@ func (p *Pass) DeferWithheldSentinels() {
 	p.markChanged()
 }
 
-// DescribeFailures returns why a pass with failed objects fails its job.
-func (p *Pass) DescribeFailures() string {
+// DescribeFailures returns why a pass with failed objects fails its job. isChecked is that of CheckFailedPass.
+// The report of one destination can be done only if the number of failed objects is the only cause.
+func (p *Pass) DescribeFailures(isChecked bool) string {
 	pass := p.progress.Pass
 	var causes []string
 	if failedCount := pass.FailedObjects - pass.RefusedSentinels; failedCount > 0 {
@@ -247,6 +248,9 @@ func (p *Pass) DescribeFailures() string {
 	}
 	if pass.RefusedSentinels > 0 {
 		causes = append(causes, fmt.Sprintf("%d of the sentinels could not be removed", pass.RefusedSentinels))
+	}
+	if !isChecked {
+		causes = append(causes, "the final check of a destination found no gateway in time")
 	}
 	reason := strings.Join(causes, ", and ")
 	if failures := p.record.Job.Failures; len(failures) > 0 {

@@ -76,5 +76,7 @@ func TestFailedPassDoesNotCheckADestinationThatHasItsMarker(t *testing.T) {
 	f.ApplyFinishedTask(&wire.FinishTask{Complete: true})
 	require.True(t, f.ReopenFinished())
 	f.ApplyFinishedTask(&wire.FinishTask{DestinationIndex: 1, CheckOnly: true, HasFailures: true})
-	require.True(t, f.CheckFailedPass())
+	mayEnd, isChecked := f.CheckFailedPass()
+	require.True(t, mayEnd)
+	require.True(t, isChecked)
 }
