@@ -78,7 +78,10 @@ Both later stages double in the late runs. I suspect the CPU time of 13 new proc
 
 In the collapse, 86% of the watch's CPU samples and 38% of the coordinator's were the delegation of credentials. The watch sends one for each location of each active job every 2 s,
 queued jobs included, and loads the SDK's configuration up to three times for it. The machine's environment named a CA bundle of 220 kB, which each load parsed. The benchmark now clears that variable.
-The product was not changed: a backlog still costs jobs times locations requests, and a user with such a bundle would see the same load.
+The jobs of a watch now share the loads of a location: 10 instead of 300 for 30 jobs in 20 s, after one at each job's start. They also share its token renewals.
+A backlog still costs jobs times locations requests to the coordinator, each with the bundle, so the benchmark keeps clearing the variable. The week was not repeated.
+Those requests are how a leader that has lost its memory gets credentials, and no status says that it lacks one or that a waiting job has no gateway.
+Omitting them safely needs such a field.
 
 After a takeover, the successor could not pass its predecessor's VMs to a queued job. It logged a failed start for each, and rented new ones.
 

@@ -27,6 +27,7 @@ type watchedCluster struct {
 	command *cobra.Command
 	spec    *hopcopyv1.JobSpec
 	log     func(format string, arguments ...any)
+	loaders loaderPool
 }
 
 // copyOptions returns the options of one call. A rented cluster counts each of its copies as one client.
@@ -107,6 +108,7 @@ func (c *watchedCluster) runJobCall(
 			if err != nil {
 				return err
 			}
+			jobs.loaders = &c.loaders
 			defer jobs.startDelegation(ctx, c.command.ErrOrStderr(), response.Msg)()
 			job, err = c.waitForStop(ctx, jobs, response.Msg)
 			return err

@@ -35,6 +35,9 @@ func (c clusterConnection) listDelegators(job *hopcopyv1.Job) (delegators []dele
 		}
 		binding := remote.ExtractOptions(location).Binding
 		load := c.remotes.NewLoader(location)
+		if c.loaders != nil {
+			load = c.loaders.shareLoader(location, load)
+		}
 		delegators = append(delegators, func(ctx context.Context) error {
 			credential, loadErr := load(ctx)
 			encoded, err := json.Marshal(credential)

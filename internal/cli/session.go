@@ -71,6 +71,8 @@ type clusterConnection struct {
 	remotes remote.File
 	// delegatesDefaults sends the environment's credentials for the locations without a remote too.
 	delegatesDefaults bool
+	// loaders is nil unless the command follows several jobs.
+	loaders *loaderPool
 }
 
 // runWithConnection is runWithClient for a command that continues the jobs that isOwnJob accepts.
