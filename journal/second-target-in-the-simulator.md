@@ -27,7 +27,28 @@ Fleets of 30 to 140 VMs get 240-290 B/s of directives per VM.
 
 ## Open
 
-- No release to 24 partners has been run to its end. Seed 1 is quoted 74% of the ideal at 200 TB. Six destinations with subsets reached 51% to 70%, or paused.
+- Seed 1 of the release to 24 partners is quoted 74% of the ideal at 200 TB. Six destinations with subsets reached 51% to 70%, or paused.
   A plan serves all demands in proportion, so the weakest destination slows every subset, and a separation resends where it could postpone that destination's subsets.
 - Seed 15 had $180 of slack for the last ten minutes of a $469,000 job. One outage of two links cost about $120, and the job paused with 0.14% of its
-  cap unspent. The reserve for late faults is that of one gateway; it should grow with the fleet. [A reserve](waiting-out-outages.md#the-reserve-for-a-late-outage) now does, and seed 15 has not been run since.
+  cap unspent. The reserve for late faults is that of one gateway; it should grow with the fleet. [A reserve](waiting-out-outages.md#the-reserve-for-a-late-outage) now does.
+
+## At full size
+
+| Run, once each | Result | Real time on one core |
+|---|---|---|
+| 1% of 6 billion keys | Done after 4,279 s, against a goal of 4,500 s and a quote of 5,637 s after the listing. A new leader restores its 87 MB of records in 6 to 18 s on a loaded host | 7 min |
+| 1.5 PB, seed 15, which had paused | 88.9%, done | 16 min |
+| 1.5 PB, seed 13 | 82.1%. After its catch-up began it sent 80-90% of its plan, which predates the [minimum of tasks per demand](separation-under-a-binding-cap.md#steps) | 16 min |
+| 1.5 PB, seed 14 | It paused during the outage, for a [bug of the new separation](separation-under-a-binding-cap.md#what-failed). With the fix it passed that outage, and was stopped before its end | |
+| 15 PB, seed 15 | Listed 6 billion keys in 643 s, and was stopped at 1,200 s. Its ideal is 425 hours. The process needed over 11 GB | 2 min |
+| 200 TB to 24 partners, seed 1 | 54.7% before the new separation, and 52.6% after it | 13-15 min |
+
+**The goal of 90% is missed by every run, and neither 15 PB nor 2 PB to 24 partners has run to its end.** A step costs about 30 to 50 µs per VM, so the fastest job of 15 PB would take over two hours, and so would the release.
+The release falls from 530 to about 200 Gbps while regions are cut off, and recovers only to 350-390; the cause of the latter was not found.
+
+Profiles of these runs showed:
+
+- `ComputeDelta` took 60% of the coordinator's flush with 750 gateways, because it compared each gateway's peers and links by reflection. Epochs now share their unchanged messages.
+  The mean flush of the release was 57 ms in its first 600 s, and is 26 ms over the whole run; the same interval was not measured twice.
+- The simulator counted all keys for each slice of the final check, and a gateway's backlog for each task. With both cached, the weekly run takes 7 minutes; it was stopped after 50.
+- The weekly run first ended after 4,073 s, with a check that was 23% faster than its store allows. A slice that ended within a step raised the rate of the later ones. That is fixed; the figures of `--final-check` and `--store-limits` predate the fix.

@@ -45,7 +45,8 @@ In the last column, 33003 gains by postponing (87.2 with a wait alone), and 3301
 | 62001-62030, fresh | Before | 87.3 | 58.6 |
 | | With the two changes below | 91.3 | 76.9 |
 
-Of the fresh seeds, 12 gain over 3 points, and the largest losses are 1.6 and 1.4. The two sets differ by 4 points before the change, so a median of 30 seeds is that uncertain.
+With the rule for subsets below and other changes of that day, the fresh seeds have a median of 91.6 and a worst run of 76.0. The fix for a second fault came after all of these runs.
+In the table's runs of the fresh seeds, 12 gain over 3 points, and the largest losses are 1.6 and 1.4. The two sets differ by 4 points before the change, so a median of 30 seeds is that uncertain.
 
 | Further change | Cause | Gain by itself |
 |---|---|---|
@@ -60,6 +61,8 @@ Of the fresh seeds, 12 gain over 3 points, and the largest losses are 1.6 and 1.
 | Never set aside the whole catch-up while the gain is positive | +0.3, 0 and 0 points on three seeds. It gives up the promise that covered destinations finish, so it was dropped |
 | Separate at a gain of -0.04, on the cheapest plan | 83.5 against 87.2 for waiting. A separation has costs that the plans omit, hence the threshold of 0.1 |
 | Continue until the slack is zero | The wait that followed cost the rest, and the job paused at 56% of its cap. A separation now leaves 0.25% of the remaining cost, and the fleet for 16 boots |
+| A release of 200 TB to 24 partners fell from 54.7% to 46.3% | A job with subsets sends the others while it waits, so its gain was overstated. A gain now counts only if the outage blocks 75% of the payload: 52.6% |
+| A job of 1.5 PB (seed 14) paused with 39% of its cap unspent | A second fault made the gain incomputable, and the job fell back to setting aside a whole catch-up. It now ends the separation and waits |
 | A job with a catch-up paused at 99% with enough money | Bytes in flight were deducted from all demands in proportion, so the estimate that decides on a pause was no lower bound. They now count for the widest demand first |
 
 ## Open
@@ -68,4 +71,5 @@ Of the fresh seeds, 12 gain over 3 points, and the largest losses are 1.6 and 1.
   That probably explains the runs that stay below 85%, and was not checked.
 - A new leader of a job without VMs forgets when a postponed separation is due. The job then separates at its last attempt before the retry timeout.
 - A new leader also forgets an isolated relay region, and cannot detect it again before a VM has booted there. Seed 33011 rented VMs there for 20 minutes.
+- Near its limit a separation can end and start again within a minute or two, as in seed 14 at 1.5 PB.
 - A profitable separation still starts after three boots, which costs about 1% per outage.
