@@ -85,6 +85,21 @@ Omitting them safely needs such a field.
 
 After a takeover, the successor could not pass its predecessor's VMs to a queued job. It logged a failed start for each, and rented new ones.
 
+### A second checker
+
+Two more weeks had 100 runs of 2 MB on average in five minutes, and two runs that never finished. Both preceded the sharing of loads, on a machine with a load average of 150 to 290.
+Another program scanned the stores about once a second, with the filters of the delivery file. It looked for an unfinished run, a sentinel before its share and a removed sentinel,
+and at the end compared every key, SHA-256 hash and inode. It detected an altered copy, a key outside a share and an unfinished run that were planted afterwards.
+
+| Seed, VMs per region | Kills: watch, gateway, coordinator | Jobs, all done | Copies | Violations | Latency of the run at the median and the 99th percentile of its bound | VMs | Ledger |
+|---|---|---|---|---|---|---|---|
+| 7101, 3 | 8, 5, 5 | 23 | 5,600 | 0 | 232 s, 345 s | 178 | $1.49 |
+| 7102, 6 | 5, 5, 5 | 77 | 5,600 | 0 | 15 s, 30 s | 1,076 | $5.48 |
+
+The second ledger is 46 times the benchmark's invoice with its coordinators, because almost every job spent $0.058. My first guess was that each paid for the coordinator again, but a rented
+coordinator keeps all jobs and charges one. The amount matches the downloads of the binary: about 40 MB and a quarter more at $0.09 per GB are $0.0045 for each of a job's 13 VMs, or $4.80 in all.
+**The benchmark's invoice omits those downloads,** so on the fake cloud it does not show that the watch costs within 5% of one batch. Runs of 1 TB would not notice them; runs of a few MB do.
+
 ## Outages
 
 With one partner's store down, each new job waited for it and held VMs, until the healthy partners got none. The watch now omits a partner
