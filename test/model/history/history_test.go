@@ -24,8 +24,8 @@ func TestEventsBelongToThePrecedingJob(t *testing.T) {
 	require.Len(t, steps, 2)
 	require.Equal(t, &Copy{
 		Source: "A/", Destinations: []Path{"B/", "G/"}, Existing: PolicyUpdate, Deletes: true, MaxCostUSD: GenerousCostUSD,
-		Filters: map[Path][]Rule{"G/": {{Glob: "a", IsExclude: true}}},
-		Events:  []Event{{TriggerWrite, 2, Step{Text: "stall 3s", Verb: VerbStall, Duration: 3 * time.Second}}},
+		Filters: map[Path][]Rule{"G/": {{Glob: "a", IsExclude: true}}}, RestoreTier: "bulk",
+		Events: []Event{{TriggerWrite, 2, Step{Text: "stall 3s", Verb: VerbStall, Duration: 3 * time.Second}}},
 	}, steps[0].Copy)
 	require.Equal(t, Step{Text: "put A/a 1 red", Verb: VerbPut, Path: "A/a", Content: "1", Label: "red"}, steps[1])
 }
