@@ -61,7 +61,7 @@ with bisection, so a gateway runs up to eight tasks per core. A listing that is 
 | An unchanged rerun in a quarter of the time of `b480bf6a` | **Missed: 0.31** for 80 M objects. See below |
 | A loss repeats at most 10 s of one shard | Met in the simulation, for a gateway and for the leader |
 | 1% of 6 billion keys in 75 minutes | `TestWeeklyRun -weekly-keys 6000000000`, once: admitted after 1,197 s on 400 VMs, and copied after 3,185 s. A later run was done after 4,279 s, which meets the goal ([how](second-target-in-the-simulator.md#at-full-size)). The heap, with the simulator's, peaks at 1.2 GB, a commit at 537 kB, and the job's records at 87 MB, which a new leader restores in 13 s on a loaded host |
-| A billion objects on real processes | Not run. The largest job had 50 M |
+| A billion objects on real processes | The most that fit a disk of 78 GB was 280 M: 345 s, against 35.4 s for 28 M, so 0.98 times the time per object, once. **Memory is not flat:** the largest gateway grew from 373 to 528 MiB, and the coordinator from 106 to 486. The synthetic store checked each write. A job of 400 M paused when its files had reached 79 GB, of which 49 were the delivery record |
 
 A dry run of 27 M keys from `bench/virtuals3`, with one core per source gateway and four for everything else, once each:
 

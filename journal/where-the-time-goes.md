@@ -100,3 +100,20 @@ That is 89-99% of the survivors' earlier rate, and 71-79% of their `iperf3`. The
 - With 56 gateways the job is within 1.11 times the limit, and its machines wait for their links. The rest is fixed time: 11 s before the first chunk, and 11 s after the last.
 - With 252 it is within 1.40 times. Of the 80 s above the limit, 38 pass before the first chunk and after the last. The rest is the relays' one core, which is 81% busy,
   with 12 points for hopcopy. Fewer packets per byte would help more than faster code.
+
+## The scaled job between buckets
+
+`bench/mainjob -bucket-latency` runs the scaled main job (7 GB, VMs of 0.11 Gbps, 45 s boots, a binding cap, three kills) between S3 buckets whose 16 large objects hold 95% of the bytes.
+One run each on a 32-core AMD EPYC VM, with seed 941. The quote is 179 to 186 s, of which 90 are two boots.
+
+| Stores | Submit to done, s | The eight sources' rate before the kills, of their limit |
+|---|---|---|
+| Directories | 190 | 100% |
+| Buckets at 20 ms, no kills | 205 | About 80% |
+| Buckets at 20 ms | 235, 240 | About 80% |
+| Buckets at 200 ms | 249, 269 | About 75% |
+
+**This is the next bottleneck.** The first guess was the stores' latency, but 20 ms costs nearly as much as 200. A single source VM reaches its limit in both kinds of store, so the loss needs a fleet.
+After the kills the controller takes the shortfall for slow VMs and replans to cheaper routes, which doubles it. The cause was not traced. The suspects are the parts, which have a bucket's
+minimum size while buffers and windows shrink with the scale, and the few large objects among eight sources. The first would explain why 56 VMs of 1 Gbps reached 95% above.
+A run at four times the scale was to decide that, but its host was contended and the emulator lagged.
