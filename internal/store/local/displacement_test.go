@@ -297,6 +297,24 @@ func TestRepeatedConditionalWriteSucceedsWithoutAMarkOrBesideAStagingName(t *tes
 	}
 }
 
+// A listing hashes a copy whose version differs from its receipt's, and does not count it as verified until then.
+func TestKnownBug465FenceChangesTheVersionThatASuccessorHasReported(t *testing.T) {
+	s := openTestStore(t)
+	first := storetest.OpenWriter(t, s, "first")
+	object := storetest.NewObject("key", []byte("content"))
+	object.Source.ModTime, object.KeepsExisting = time.Unix(1e9, 0), true
+	storetest.PutObjects(t, first, object)
+	// The first writer dies between its link and its unlink.
+	require.NoError(t, s.linkPath(s.resolvePath("key"), first.(*Writer).generateStagingPath()))
+	reported := storetest.PutObjects(t, storetest.OpenWriter(t, s, "second"), object)[0].Version
+	require.Equal(t, reported, statTestKey(t, s, "key").Version)
+
+	// The kernel's file timestamps advance in ticks of up to 10 ms.
+	time.Sleep(50 * time.Millisecond)
+	require.NoError(t, s.FenceWriter(t.Context(), storetest.JobID, "first"))
+	require.NotEqual(t, reported, statTestKey(t, s, "key").Version)
+}
+
 // The update would restore the time of an edit, and its version would then count as that of an unmodified copy.
 func TestFileThatIsOpenForWritingKeepsItsModeAndTime(t *testing.T) {
 	if runtime.GOOS != "linux" {
