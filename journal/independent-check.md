@@ -807,3 +807,81 @@ The model needed `GOMAXPROCS=1` for that: with more, the Go runtime crashed in a
 | `.ci/run` | It runs the same tests. Property tests get no new cases there |
 
 The fourth promise now says "a verified one", which is the original requirement. The conditions of a cancel moved from the known issues to the limits.
+
+## Twelfth check, of 4f0a0f57
+
+A model that wrote none of the code listed the promises anew from the requirements, the README and `docs/`, and checked them with its own scripts on real processes.
+It used one machine, whose load average was 40 to 560, and 1fe51525, 6b60b505, 7bdfabcf and 4f0a0f57. No trial showed a partial, wrong or lost object, an early sentinel or marker,
+a withdrawn key that was sent again, or a bill above a cap or a budget. There are four findings, and none concerns the four promises.
+
+### Promises
+
+| Promise | Check |
+|---|---|
+| An object is absent, its previous version, or complete | Every destination was read about once a second during each job |
+| A done job has every selected object at each destination, and the exit code matches the state | Comparison with a model of the filters, `--existing`, `--delete` and `--deliver-once`; `verify` as a job |
+| A job's invoice is at most its spend, and that at most its cap. All jobs stay within the monthly budget | The emulator's invoices, by job and in total, and `cluster spend` |
+| No crash loses an object or recopies a verified one | The repeated command must finish. `history` may show no copy of an unchanged key; writes were not counted |
+| A new sentinel follows its directory, and the old one is removed before a change | The same samples, and the order of requests at a proxy |
+| The marker is removed before the first write, and follows the data and the delivery record | The same |
+| A paused or canceled job writes nothing more, and a cancel leaves no staged data | Two samples after each stop; staged files and open uploads |
+| An edited copy stays unless `--existing replace` is given, and a taken one is not sent again with `--deliver-once` | Partners that edit and take objects between jobs |
+| Withdrawn keys stay withdrawn | An outdated delivery file after each withdrawal |
+| A watch delivers each run, also after a kill or a cancel | The contents of the new runs |
+| `history` lists each delivery and deletion | Comparison with the destinations before and after each round |
+| A partner's report has its own state, and nothing of the others | Its text and JSON were searched for their names, regions and keys |
+| An unmounted work store is not written; other partners outlast one's outage; a healed link is reported, and a slow one is not | The directed trials below |
+
+### Seeded sequences
+
+A sequence has three or four partners in directories, versitygw, Azurite and fake-gcs-server, with up to 150 ms of mean latency, uneven objects of up to 21 MiB, and one or three coordinators.
+Each round is a root job, concurrent `--directory` jobs with priorities, a watch, `--files-from`, `--supplier` or a withdrawal. All use `--delivery`, `--publish-last` and a budget;
+the seed adds `--complete-only`, `--deliver-once`, `--delete` and an `--existing` mode. Faults start at a random time or at a chosen request, such as the claim, the delivery record or the marker.
+
+| Commit | Sequences | Rounds | Jobs | Faults |
+|---|---|---|---|---|
+| The first three | 17 | 80 | 197 | 123 |
+| 4f0a0f57, with new seeds | 11 | 72 | 155 | 106 |
+
+The faults were 53 cancels, 31 pauses, 37 kills and 33 freezes of gateways, 12 kills and 16 freezes of the coordinators, 14 losses of their state, 15 cuts and 18 kills of the command.
+A few found no process or job to act on. Runs that were stopped to free the machine are not counted.
+
+### Directed trials
+
+Most variants ran once.
+
+| Trial | Result |
+|---|---|
+| 89 kills, freezes, cancels and pauses, each at one metadata request of a small job on a slow bucket; a random part of all such requests | Order, copies, `verify`, reports and `history` are right. **Finding 1** |
+| Four cancels with 166 to 257 open uploads, three with a kill or a loss of state during the cleanup | No upload remains |
+| Ten withdrawals, with kills, a cancel, a loss of state, a running watch, and paused or queued older jobs; then 12 wider `cp` commands and a restarted watch. Also 15 cases of reordered rules, nested roots, a dry run, a link and another cluster | No withdrawn key returns |
+| Five cancels of a paused job after other jobs had spent the budget | No staged data, and over 99.5% of the budget spent, but never more |
+| A work store unmounted for 40 to 70 s in seven jobs, from the claim to the marker | Nothing on the mount point, and `history` confirms every copy and deletion |
+| Reports by partner of paused, failed and canceled jobs | No leak. **Finding 3** |
+| A partner's outage of 45 to 70 s, with 1.05 to 3 times the least cap | 60 MB: at 1.5 and 3 the others finish first. At 1.15 they do too, and the job then pauses; at 1.05 they wait, and it pauses. The stated cap finishes it. 900 MB at 1.15: the others continue, and the job is done within its cap |
+| A lost sentinel in `--files-from` or `--checksums`, in eight forms on three kinds of store | The key fails, and the copy stays |
+| A link at 5% or 15%, then healed | `link_recovered` after 4 and 23 s, and never before. **Finding 2** |
+| Four queues of 16 jobs on 9 or 10 VMs, under kills, cancels and losses of state | The jobs' invoices sum to the cluster's, and none exceeds its spend |
+| `--archived restore` with `--deliver-once`, `--complete-only`, `--delete`, a priority and kills | Done, with 75 retrievals for 75 objects |
+
+Rented clusters were not tried, so warm VMs were checked only in the local cloud.
+
+### Findings
+
+1. **A cancel before admission can leave the owner record** if the claim's reply takes 3 s, or 2 s with `--directory`. The next job of that cluster removes it, but another cluster's job fails.
+   `b480bf6a` does the same. `docs/troubleshooting.md` now states it.
+2. **A link that heals in two steps is not probed again**, in three of three runs, one of them on that day's first build. The longest lasted 250 s after the heal. This is [bug 464](bug-464-healed-link-not-probed.md).
+3. **With `--publish-last`, a partner's report says `failed` if a key failed only elsewhere and that partner has any deferred key**, even one that is no sentinel. It errs on the safe side.
+4. **An S3 upload of `.hopcopy/complete.json`, with a part, was still open after a watch's jobs had ended**, in 2 of 20 watch rounds. One round had two cancels and a cut, and the other a kill of the source gateways.
+   The copies were right. The cause is unknown: concurrent `--directory` jobs without faults left none in four runs of 30 s.
+
+Six alarms came from the scripts, which were corrected. Each affected seed then passed.
+
+| Alarm | Cause |
+|---|---|
+| A watch exceeded its timeout | The script's own cancels had taken 80 of the 150 s. The timeout now excludes them |
+| Three coordinators elected no leader, in three seeds | The script deleted their directories after killing them. In the seed whose logs were kept, an attached `cp` had restarted them by then. It now deletes them while they are frozen |
+| An upload of the marker remained after a kill and a cancel | The proxy had delayed the request that creates it, and an empty upload from a late request is a stated limit. Such an upload below `.hopcopy/` now counts only with a part |
+| `verify` was not `complete` | It rightly reported an edited copy whose source was gone |
+| A copy of 2,250 objects differed | The script listed only the first 1,000 keys |
+| A copy to Azure was refused | The script had declared the wrong region |
