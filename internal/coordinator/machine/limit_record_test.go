@@ -259,6 +259,23 @@ func TestUndeclaredRollbackOfTheWorkStoreAndTheStateForgetsTheLaterSpend(t *test
 	require.Greater(t, s.Provider.ComputeBill(s.id), job.SpentNanodollars)
 }
 
+// The forfeit is then stored only in the state that the backup replaces.
+func TestKnownBug466BackupUndoesAForfeitThatTheWorkStoreCouldNotRecord(t *testing.T) {
+	s := newViolatingScenario(t, `spend fell`)
+	s.data, s.spec = s.addDataset(100*units.GB, 200, computeCap(100*units.GB, 1.3))
+	s.startJob(2 * time.Second)
+	s.IsWorkStoreReadOnly = true
+	s.RunFor(time.Minute)
+	backup := maps.Clone(s.Records)
+	s.RestoreBackup(map[string][]byte{})
+	s.RunFor(time.Minute)
+	reportedSpend := s.Jobs[s.id].SpentNanodollars
+	s.RestoreBackup(backup)
+	s.RunFor(time.Minute)
+	require.Less(t, s.Jobs[s.id].SpentNanodollars, reportedSpend)
+	require.GreaterOrEqual(t, s.Jobs[s.id].SpentNanodollars, s.Provider.ComputeBill(s.id))
+}
+
 // newViolatingScenario returns a scenario that fails the test on any violation that does not match expectedPattern.
 func newViolatingScenario(t *testing.T, expectedPattern string) *scenario {
 	t.Parallel()
