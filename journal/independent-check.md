@@ -885,3 +885,12 @@ Six alarms came from the scripts, which were corrected. Each affected seed then 
 | `verify` was not `complete` | It rightly reported an edited copy whose source was gone |
 | A copy of 2,250 objects differed | The script listed only the first 1,000 keys |
 | A copy to Azure was refused | The script had declared the wrong region |
+
+## New seeds on `d707a491`
+
+| Run | Seeds | Result |
+|---|---|---|
+| The audit, with the upgrade from `b480bf6a` | 41411 | Passed; the scenario for separate machines was skipped |
+| Fault schedules on real processes | 41001-41300, in 404 runs | One failed: [465](bug-465-verified-count-dips.md). Five others stalled for 10 to 29 s, at a load of 400 |
+| Simulated fault schedules | 410001-412000 in five variants, and 500 with a separation | One of 10,500 failed: [466](bug-466-backup-undoes-a-forfeit.md) |
+| Model histories | 1400001-1410000 | Five failed: [467 to 469](bug-467-to-469-model-failures.md) |

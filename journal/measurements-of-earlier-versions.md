@@ -48,3 +48,8 @@ Two later commits were compared in the same way, with seeds 911 and 803.
 | | Of that, listing | 27, 22, 22 | 21, 21, 20 |
 | | Largest gateway, MiB | 396, 402, 390 | 483, 493, 493 |
 | `unshaped -scenario small -small-objects 130000` on `d61efdf`: durable 4 KiB files | Thousand objects/s | 31.5*, 48.7, 47.6 | 47.1, 50.6, 46.1 |
+
+## The baseline beside `4f0a0f57`
+
+`86c6814` ran beside `b480bf6a` in the three rounds of [the manual's comparison](../docs/performance.md#against-the-last-release), with seeds 951 to 953, and was stopped after 300 s.
+It had verified 23.6, 23.2 and 32.8% of the bytes, for $0.320, $0.315 and $0.442, and in the last run had started 284 VMs. `4f0a0f57` was done after 198, 191 and 190 s.

@@ -144,3 +144,24 @@ func TestSavedHistories(t *testing.T) {
 		})
 	}
 }
+
+// A history does not fix the goroutine order, so each gets several attempts to show its violation.
+func TestKnownBug467To469HistoriesViolateTheModel(t *testing.T) {
+	const maxAttemptCount = 20
+	for number, expected := range map[int]string{
+		467: "second delivery", 468: "waiting for the restore", 469: "is ignored, expected kept or deleted",
+	} {
+		t.Run(fmt.Sprint(number), func(t *testing.T) {
+			t.Parallel()
+			text, err := os.ReadFile(fmt.Sprintf("testdata/known-bugs/%d.history", number))
+			require.NoError(t, err)
+			for range maxAttemptCount {
+				if violation := runText(t, string(text), &Coverage{}); violation != nil {
+					require.Contains(t, fmt.Sprint(violation), expected)
+					return
+				}
+			}
+			t.Errorf("no violation in %d attempts, expected %q", maxAttemptCount, expected)
+		})
+	}
+}
