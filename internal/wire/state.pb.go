@@ -104,16 +104,18 @@ const (
 	StopCause_STOP_CAUSE_REQUEST        StopCause = 2
 	StopCause_STOP_CAUSE_CAP            StopCause = 3
 	StopCause_STOP_CAUSE_MONTHLY_BUDGET StopCause = 4
+	StopCause_STOP_CAUSE_FILTER_CHANGE  StopCause = 10
 )
 
 // Enum value maps for StopCause.
 var (
 	StopCause_name = map[int32]string{
-		0: "STOP_CAUSE_UNSPECIFIED",
-		1: "STOP_CAUSE_OTHER",
-		2: "STOP_CAUSE_REQUEST",
-		3: "STOP_CAUSE_CAP",
-		4: "STOP_CAUSE_MONTHLY_BUDGET",
+		0:  "STOP_CAUSE_UNSPECIFIED",
+		1:  "STOP_CAUSE_OTHER",
+		2:  "STOP_CAUSE_REQUEST",
+		3:  "STOP_CAUSE_CAP",
+		4:  "STOP_CAUSE_MONTHLY_BUDGET",
+		10: "STOP_CAUSE_FILTER_CHANGE",
 	}
 	StopCause_value = map[string]int32{
 		"STOP_CAUSE_UNSPECIFIED":    0,
@@ -121,6 +123,7 @@ var (
 		"STOP_CAUSE_REQUEST":        2,
 		"STOP_CAUSE_CAP":            3,
 		"STOP_CAUSE_MONTHLY_BUDGET": 4,
+		"STOP_CAUSE_FILTER_CHANGE":  10,
 	}
 )
 
@@ -3523,13 +3526,15 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x0fJOB_PHASE_DRAIN\x10\x04\x12\x14\n" +
 	"\x10JOB_PHASE_FINISH\x10\x05\x12\x15\n" +
 	"\x11JOB_PHASE_RELEASE\x10\x06\x12\x14\n" +
-	"\x10JOB_PHASE_VERIFY\x10\a*\x88\x01\n" +
+	"\x10JOB_PHASE_VERIFY\x10\a*\xa6\x01\n" +
 	"\tStopCause\x12\x1a\n" +
 	"\x16STOP_CAUSE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10STOP_CAUSE_OTHER\x10\x01\x12\x16\n" +
 	"\x12STOP_CAUSE_REQUEST\x10\x02\x12\x12\n" +
 	"\x0eSTOP_CAUSE_CAP\x10\x03\x12\x1d\n" +
-	"\x19STOP_CAUSE_MONTHLY_BUDGET\x10\x04*\x9f\x01\n" +
+	"\x19STOP_CAUSE_MONTHLY_BUDGET\x10\x04\x12\x1c\n" +
+	"\x18STOP_CAUSE_FILTER_CHANGE\x10\n" +
+	"*\x9f\x01\n" +
 	"\rGatewayStatus\x12\x1b\n" +
 	"\x17GATEWAY_STATUS_STARTING\x10\x00\x12\x19\n" +
 	"\x15GATEWAY_STATUS_ACTIVE\x10\x01\x12\x1b\n" +

@@ -561,6 +561,9 @@ type JobSpec struct {
 	Source *Location              `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
 	// Bit i of a destination mask refers to destinations[i].
 	Destinations []*Location `protobuf:"bytes,2,rep,name=destinations,proto3" json:"destinations,omitempty"`
+	// For a job that serves only part of a list of destinations, as a watch's may: the others, by their index in that
+	// list. They receive nothing, but the job fails if the whole list has a lost or exchanged filter.
+	OmittedDestinations map[uint32]*Location `protobuf:"bytes,610,rep,name=omitted_destinations,json=omittedDestinations,proto3" json:"omitted_destinations,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The cap on the job's total spend. When absent, the quote for the floor or the deadline sets it.
 	MaxCostNanodollars *int64  `protobuf:"varint,3,opt,name=max_cost_nanodollars,json=maxCostNanodollars,proto3,oneof" json:"max_cost_nanodollars,omitempty"`
 	MinGbps            float64 `protobuf:"fixed64,4,opt,name=min_gbps,json=minGbps,proto3" json:"min_gbps,omitempty"`
@@ -645,6 +648,13 @@ func (x *JobSpec) GetSource() *Location {
 func (x *JobSpec) GetDestinations() []*Location {
 	if x != nil {
 		return x.Destinations
+	}
+	return nil
+}
+
+func (x *JobSpec) GetOmittedDestinations() map[uint32]*Location {
+	if x != nil {
+		return x.OmittedDestinations
 	}
 	return nil
 }
@@ -1618,7 +1628,8 @@ type Job struct {
 	Wait *Wait `protobuf:"bytes,740,opt,name=wait,proto3" json:"wait,omitempty"`
 	// What the user can do about a job that is paused, failed, refused or canceled.
 	NextStep string `protobuf:"bytes,131,opt,name=next_step,json=nextStep,proto3" json:"next_step,omitempty"`
-	// Why a job is paused, failed, refused or canceled: "request", "cap", "monthly_budget", or "other" or "" for the rest.
+	// Why a job is paused, failed, refused or canceled: "request", "cap", "monthly_budget", "filter_change" for a lost or
+	// exchanged destination filter, or "other" or "" for the rest.
 	StopCause string `protobuf:"bytes,600,opt,name=stop_cause,json=stopCause,proto3" json:"stop_cause,omitempty"`
 	// spent_nanodollars by the UTC month in which it was settled, such as "2027-01".
 	MonthlySpentNanodollars map[string]int64 `protobuf:"bytes,132,rep,name=monthly_spent_nanodollars,json=monthlySpentNanodollars,proto3" json:"monthly_spent_nanodollars,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
@@ -4202,10 +4213,12 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x0fdeclared_region\x18\x01 \x01(\tR\x0edeclaredRegion\x12-\n" +
 	"\x13download_usd_per_gb\x18\x02 \x01(\x01R\x10downloadUsdPerGb\x12<\n" +
 	"\x1aread_surcharge_nanodollars\x18\x03 \x01(\x03R\x18readSurchargeNanodollars\x12>\n" +
-	"\x1bwrite_surcharge_nanodollars\x18\x04 \x01(\x03R\x19writeSurchargeNanodollars\"\x80\t\n" +
+	"\x1bwrite_surcharge_nanodollars\x18\x04 \x01(\x03R\x19writeSurchargeNanodollars\"\xc0\n" +
+	"\n" +
 	"\aJobSpec\x12,\n" +
 	"\x06source\x18\x01 \x01(\v2\x14.hopcopy.v1.LocationR\x06source\x128\n" +
-	"\fdestinations\x18\x02 \x03(\v2\x14.hopcopy.v1.LocationR\fdestinations\x125\n" +
+	"\fdestinations\x18\x02 \x03(\v2\x14.hopcopy.v1.LocationR\fdestinations\x12`\n" +
+	"\x14omitted_destinations\x18\xe2\x04 \x03(\v2,.hopcopy.v1.JobSpec.OmittedDestinationsEntryR\x13omittedDestinations\x125\n" +
 	"\x14max_cost_nanodollars\x18\x03 \x01(\x03H\x00R\x12maxCostNanodollars\x88\x01\x01\x12\x19\n" +
 	"\bmin_gbps\x18\x04 \x01(\x01R\aminGbps\x12)\n" +
 	"\x10deadline_seconds\x18\x05 \x01(\x01R\x0fdeadlineSeconds\x12\x1a\n" +
@@ -4227,7 +4240,10 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x05probe\x18( \x01(\v2\x15.hopcopy.v1.LinkProbeR\x05probe\x12<\n" +
 	"\fverification\x18) \x01(\v2\x18.hopcopy.v1.VerificationR\fverification\x123\n" +
 	"\tselection\x18\x14 \x01(\v2\x15.hopcopy.v1.SelectionR\tselection\x128\n" +
-	"\x06labels\x18\x82\x01 \x03(\v2\x1f.hopcopy.v1.JobSpec.LabelsEntryR\x06labels\x1a9\n" +
+	"\x06labels\x18\x82\x01 \x03(\v2\x1f.hopcopy.v1.JobSpec.LabelsEntryR\x06labels\x1a\\\n" +
+	"\x18OmittedDestinationsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12*\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.hopcopy.v1.LocationR\x05value:\x028\x01\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x17\n" +
@@ -4591,7 +4607,7 @@ func file_hopcopy_v1_job_proto_rawDescGZIP() []byte {
 }
 
 var file_hopcopy_v1_job_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_hopcopy_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_hopcopy_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_hopcopy_v1_job_proto_goTypes = []any{
 	(ExistingPolicy)(0),               // 0: hopcopy.v1.ExistingPolicy
 	(JobState)(0),                     // 1: hopcopy.v1.JobState
@@ -4639,19 +4655,20 @@ var file_hopcopy_v1_job_proto_goTypes = []any{
 	(*GetClusterRequest)(nil),         // 43: hopcopy.v1.GetClusterRequest
 	(*Cluster)(nil),                   // 44: hopcopy.v1.Cluster
 	(*Node)(nil),                      // 45: hopcopy.v1.Node
-	nil,                               // 46: hopcopy.v1.JobSpec.LabelsEntry
-	nil,                               // 47: hopcopy.v1.Job.MonthlySpentNanodollarsEntry
-	nil,                               // 48: hopcopy.v1.Job.MonthlyCarriedNanodollarsEntry
-	nil,                               // 49: hopcopy.v1.ObjectCounts.KeptEntry
-	nil,                               // 50: hopcopy.v1.Plan.VmsEntry
-	nil,                               // 51: hopcopy.v1.Plan.VmTypesEntry
-	nil,                               // 52: hopcopy.v1.ListJobsRequest.LabelsEntry
-	nil,                               // 53: hopcopy.v1.WatchState.DeliveredMasksEntry
-	(RestoreTier)(0),                  // 54: hopcopy.v1.RestoreTier
-	(*timestamppb.Timestamp)(nil),     // 55: google.protobuf.Timestamp
-	(*ArchiveVolume)(nil),             // 56: hopcopy.v1.ArchiveVolume
-	(*RestorePlan)(nil),               // 57: hopcopy.v1.RestorePlan
-	(*Wait)(nil),                      // 58: hopcopy.v1.Wait
+	nil,                               // 46: hopcopy.v1.JobSpec.OmittedDestinationsEntry
+	nil,                               // 47: hopcopy.v1.JobSpec.LabelsEntry
+	nil,                               // 48: hopcopy.v1.Job.MonthlySpentNanodollarsEntry
+	nil,                               // 49: hopcopy.v1.Job.MonthlyCarriedNanodollarsEntry
+	nil,                               // 50: hopcopy.v1.ObjectCounts.KeptEntry
+	nil,                               // 51: hopcopy.v1.Plan.VmsEntry
+	nil,                               // 52: hopcopy.v1.Plan.VmTypesEntry
+	nil,                               // 53: hopcopy.v1.ListJobsRequest.LabelsEntry
+	nil,                               // 54: hopcopy.v1.WatchState.DeliveredMasksEntry
+	(RestoreTier)(0),                  // 55: hopcopy.v1.RestoreTier
+	(*timestamppb.Timestamp)(nil),     // 56: google.protobuf.Timestamp
+	(*ArchiveVolume)(nil),             // 57: hopcopy.v1.ArchiveVolume
+	(*RestorePlan)(nil),               // 58: hopcopy.v1.RestorePlan
+	(*Wait)(nil),                      // 59: hopcopy.v1.Wait
 }
 var file_hopcopy_v1_job_proto_depIdxs = []int32{
 	3,  // 0: hopcopy.v1.Location.options:type_name -> hopcopy.v1.BucketOptions
@@ -4660,88 +4677,90 @@ var file_hopcopy_v1_job_proto_depIdxs = []int32{
 	5,  // 3: hopcopy.v1.Location.internet_access:type_name -> hopcopy.v1.InternetAccess
 	2,  // 4: hopcopy.v1.JobSpec.source:type_name -> hopcopy.v1.Location
 	2,  // 5: hopcopy.v1.JobSpec.destinations:type_name -> hopcopy.v1.Location
-	16, // 6: hopcopy.v1.JobSpec.probe:type_name -> hopcopy.v1.LinkProbe
-	7,  // 7: hopcopy.v1.JobSpec.verification:type_name -> hopcopy.v1.Verification
-	10, // 8: hopcopy.v1.JobSpec.selection:type_name -> hopcopy.v1.Selection
-	46, // 9: hopcopy.v1.JobSpec.labels:type_name -> hopcopy.v1.JobSpec.LabelsEntry
-	12, // 10: hopcopy.v1.Selection.rules:type_name -> hopcopy.v1.FilterRule
-	13, // 11: hopcopy.v1.Selection.file_list:type_name -> hopcopy.v1.ListReference
-	13, // 12: hopcopy.v1.Selection.checksum_list:type_name -> hopcopy.v1.ListReference
-	54, // 13: hopcopy.v1.Selection.restore_tier:type_name -> hopcopy.v1.RestoreTier
-	0,  // 14: hopcopy.v1.Selection.existing:type_name -> hopcopy.v1.ExistingPolicy
-	13, // 15: hopcopy.v1.ListPiece.list:type_name -> hopcopy.v1.ListReference
-	6,  // 16: hopcopy.v1.Job.spec:type_name -> hopcopy.v1.JobSpec
-	1,  // 17: hopcopy.v1.Job.state:type_name -> hopcopy.v1.JobState
-	55, // 18: hopcopy.v1.Job.submit_time:type_name -> google.protobuf.Timestamp
-	55, // 19: hopcopy.v1.Job.wait_end_time:type_name -> google.protobuf.Timestamp
-	8,  // 20: hopcopy.v1.Job.uncounted_segments:type_name -> hopcopy.v1.SegmentRange
-	56, // 21: hopcopy.v1.Job.archives:type_name -> hopcopy.v1.ArchiveVolume
-	57, // 22: hopcopy.v1.Job.restore_plan:type_name -> hopcopy.v1.RestorePlan
-	55, // 23: hopcopy.v1.Job.restore_start_time:type_name -> google.protobuf.Timestamp
-	27, // 24: hopcopy.v1.Job.plan:type_name -> hopcopy.v1.Plan
-	27, // 25: hopcopy.v1.Job.admitted_plan:type_name -> hopcopy.v1.Plan
-	22, // 26: hopcopy.v1.Job.destinations:type_name -> hopcopy.v1.DestinationProgress
-	26, // 27: hopcopy.v1.Job.failures:type_name -> hopcopy.v1.ObjectFailure
-	30, // 28: hopcopy.v1.Job.bill:type_name -> hopcopy.v1.Bill
-	33, // 29: hopcopy.v1.Job.events:type_name -> hopcopy.v1.Event
-	17, // 30: hopcopy.v1.Job.measurement:type_name -> hopcopy.v1.LinkMeasurement
-	9,  // 31: hopcopy.v1.Job.verification:type_name -> hopcopy.v1.VerificationProgress
-	11, // 32: hopcopy.v1.Job.selection_report:type_name -> hopcopy.v1.SelectionReport
-	20, // 33: hopcopy.v1.Job.content_sample:type_name -> hopcopy.v1.ContentSample
-	19, // 34: hopcopy.v1.Job.diagnosis:type_name -> hopcopy.v1.Diagnosis
-	58, // 35: hopcopy.v1.Job.wait:type_name -> hopcopy.v1.Wait
-	47, // 36: hopcopy.v1.Job.monthly_spent_nanodollars:type_name -> hopcopy.v1.Job.MonthlySpentNanodollarsEntry
-	48, // 37: hopcopy.v1.Job.monthly_carried_nanodollars:type_name -> hopcopy.v1.Job.MonthlyCarriedNanodollarsEntry
-	21, // 38: hopcopy.v1.ContentSample.classes:type_name -> hopcopy.v1.ContentClass
-	25, // 39: hopcopy.v1.DestinationProgress.omissions:type_name -> hopcopy.v1.Omissions
-	23, // 40: hopcopy.v1.DestinationProgress.written:type_name -> hopcopy.v1.WrittenObjects
-	24, // 41: hopcopy.v1.DestinationProgress.counts:type_name -> hopcopy.v1.ObjectCounts
-	49, // 42: hopcopy.v1.ObjectCounts.kept:type_name -> hopcopy.v1.ObjectCounts.KeptEntry
-	26, // 43: hopcopy.v1.ObjectCounts.kept_excluded_keys:type_name -> hopcopy.v1.ObjectFailure
-	50, // 44: hopcopy.v1.Plan.vms:type_name -> hopcopy.v1.Plan.VmsEntry
-	28, // 45: hopcopy.v1.Plan.routes:type_name -> hopcopy.v1.Route
-	51, // 46: hopcopy.v1.Plan.vm_types:type_name -> hopcopy.v1.Plan.VmTypesEntry
-	29, // 47: hopcopy.v1.Route.links:type_name -> hopcopy.v1.Link
-	31, // 48: hopcopy.v1.Bill.links:type_name -> hopcopy.v1.LinkCharge
-	32, // 49: hopcopy.v1.Bill.vms:type_name -> hopcopy.v1.VMCharge
-	29, // 50: hopcopy.v1.LinkCharge.link:type_name -> hopcopy.v1.Link
-	55, // 51: hopcopy.v1.Event.time:type_name -> google.protobuf.Timestamp
-	6,  // 52: hopcopy.v1.SubmitJobRequest.spec:type_name -> hopcopy.v1.JobSpec
-	1,  // 53: hopcopy.v1.ListJobsRequest.states:type_name -> hopcopy.v1.JobState
-	55, // 54: hopcopy.v1.ListJobsRequest.since:type_name -> google.protobuf.Timestamp
-	52, // 55: hopcopy.v1.ListJobsRequest.labels:type_name -> hopcopy.v1.ListJobsRequest.LabelsEntry
-	18, // 56: hopcopy.v1.ListJobsResponse.jobs:type_name -> hopcopy.v1.Job
-	18, // 57: hopcopy.v1.ListJobsResponse.probes:type_name -> hopcopy.v1.Job
-	6,  // 58: hopcopy.v1.GetWatchStateRequest.spec:type_name -> hopcopy.v1.JobSpec
-	53, // 59: hopcopy.v1.WatchState.delivered_masks:type_name -> hopcopy.v1.WatchState.DeliveredMasksEntry
-	18, // 60: hopcopy.v1.WatchState.unfinished_jobs:type_name -> hopcopy.v1.Job
-	55, // 61: hopcopy.v1.WatchState.other_filter_times:type_name -> google.protobuf.Timestamp
-	45, // 62: hopcopy.v1.Cluster.nodes:type_name -> hopcopy.v1.Node
-	34, // 63: hopcopy.v1.JobService.SubmitJob:input_type -> hopcopy.v1.SubmitJobRequest
-	14, // 64: hopcopy.v1.JobService.UploadListPiece:input_type -> hopcopy.v1.ListPiece
-	36, // 65: hopcopy.v1.JobService.GetJob:input_type -> hopcopy.v1.GetJobRequest
-	39, // 66: hopcopy.v1.JobService.ListJobs:input_type -> hopcopy.v1.ListJobsRequest
-	35, // 67: hopcopy.v1.JobService.PauseJob:input_type -> hopcopy.v1.JobReference
-	37, // 68: hopcopy.v1.JobService.ResumeJob:input_type -> hopcopy.v1.ResumeJobRequest
-	35, // 69: hopcopy.v1.JobService.CancelJob:input_type -> hopcopy.v1.JobReference
-	38, // 70: hopcopy.v1.JobService.RecordRequiredCost:input_type -> hopcopy.v1.RecordRequiredCostRequest
-	41, // 71: hopcopy.v1.JobService.GetWatchState:input_type -> hopcopy.v1.GetWatchStateRequest
-	43, // 72: hopcopy.v1.JobService.GetCluster:input_type -> hopcopy.v1.GetClusterRequest
-	18, // 73: hopcopy.v1.JobService.SubmitJob:output_type -> hopcopy.v1.Job
-	15, // 74: hopcopy.v1.JobService.UploadListPiece:output_type -> hopcopy.v1.UploadListPieceResponse
-	18, // 75: hopcopy.v1.JobService.GetJob:output_type -> hopcopy.v1.Job
-	40, // 76: hopcopy.v1.JobService.ListJobs:output_type -> hopcopy.v1.ListJobsResponse
-	18, // 77: hopcopy.v1.JobService.PauseJob:output_type -> hopcopy.v1.Job
-	18, // 78: hopcopy.v1.JobService.ResumeJob:output_type -> hopcopy.v1.Job
-	18, // 79: hopcopy.v1.JobService.CancelJob:output_type -> hopcopy.v1.Job
-	18, // 80: hopcopy.v1.JobService.RecordRequiredCost:output_type -> hopcopy.v1.Job
-	42, // 81: hopcopy.v1.JobService.GetWatchState:output_type -> hopcopy.v1.WatchState
-	44, // 82: hopcopy.v1.JobService.GetCluster:output_type -> hopcopy.v1.Cluster
-	73, // [73:83] is the sub-list for method output_type
-	63, // [63:73] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	46, // 6: hopcopy.v1.JobSpec.omitted_destinations:type_name -> hopcopy.v1.JobSpec.OmittedDestinationsEntry
+	16, // 7: hopcopy.v1.JobSpec.probe:type_name -> hopcopy.v1.LinkProbe
+	7,  // 8: hopcopy.v1.JobSpec.verification:type_name -> hopcopy.v1.Verification
+	10, // 9: hopcopy.v1.JobSpec.selection:type_name -> hopcopy.v1.Selection
+	47, // 10: hopcopy.v1.JobSpec.labels:type_name -> hopcopy.v1.JobSpec.LabelsEntry
+	12, // 11: hopcopy.v1.Selection.rules:type_name -> hopcopy.v1.FilterRule
+	13, // 12: hopcopy.v1.Selection.file_list:type_name -> hopcopy.v1.ListReference
+	13, // 13: hopcopy.v1.Selection.checksum_list:type_name -> hopcopy.v1.ListReference
+	55, // 14: hopcopy.v1.Selection.restore_tier:type_name -> hopcopy.v1.RestoreTier
+	0,  // 15: hopcopy.v1.Selection.existing:type_name -> hopcopy.v1.ExistingPolicy
+	13, // 16: hopcopy.v1.ListPiece.list:type_name -> hopcopy.v1.ListReference
+	6,  // 17: hopcopy.v1.Job.spec:type_name -> hopcopy.v1.JobSpec
+	1,  // 18: hopcopy.v1.Job.state:type_name -> hopcopy.v1.JobState
+	56, // 19: hopcopy.v1.Job.submit_time:type_name -> google.protobuf.Timestamp
+	56, // 20: hopcopy.v1.Job.wait_end_time:type_name -> google.protobuf.Timestamp
+	8,  // 21: hopcopy.v1.Job.uncounted_segments:type_name -> hopcopy.v1.SegmentRange
+	57, // 22: hopcopy.v1.Job.archives:type_name -> hopcopy.v1.ArchiveVolume
+	58, // 23: hopcopy.v1.Job.restore_plan:type_name -> hopcopy.v1.RestorePlan
+	56, // 24: hopcopy.v1.Job.restore_start_time:type_name -> google.protobuf.Timestamp
+	27, // 25: hopcopy.v1.Job.plan:type_name -> hopcopy.v1.Plan
+	27, // 26: hopcopy.v1.Job.admitted_plan:type_name -> hopcopy.v1.Plan
+	22, // 27: hopcopy.v1.Job.destinations:type_name -> hopcopy.v1.DestinationProgress
+	26, // 28: hopcopy.v1.Job.failures:type_name -> hopcopy.v1.ObjectFailure
+	30, // 29: hopcopy.v1.Job.bill:type_name -> hopcopy.v1.Bill
+	33, // 30: hopcopy.v1.Job.events:type_name -> hopcopy.v1.Event
+	17, // 31: hopcopy.v1.Job.measurement:type_name -> hopcopy.v1.LinkMeasurement
+	9,  // 32: hopcopy.v1.Job.verification:type_name -> hopcopy.v1.VerificationProgress
+	11, // 33: hopcopy.v1.Job.selection_report:type_name -> hopcopy.v1.SelectionReport
+	20, // 34: hopcopy.v1.Job.content_sample:type_name -> hopcopy.v1.ContentSample
+	19, // 35: hopcopy.v1.Job.diagnosis:type_name -> hopcopy.v1.Diagnosis
+	59, // 36: hopcopy.v1.Job.wait:type_name -> hopcopy.v1.Wait
+	48, // 37: hopcopy.v1.Job.monthly_spent_nanodollars:type_name -> hopcopy.v1.Job.MonthlySpentNanodollarsEntry
+	49, // 38: hopcopy.v1.Job.monthly_carried_nanodollars:type_name -> hopcopy.v1.Job.MonthlyCarriedNanodollarsEntry
+	21, // 39: hopcopy.v1.ContentSample.classes:type_name -> hopcopy.v1.ContentClass
+	25, // 40: hopcopy.v1.DestinationProgress.omissions:type_name -> hopcopy.v1.Omissions
+	23, // 41: hopcopy.v1.DestinationProgress.written:type_name -> hopcopy.v1.WrittenObjects
+	24, // 42: hopcopy.v1.DestinationProgress.counts:type_name -> hopcopy.v1.ObjectCounts
+	50, // 43: hopcopy.v1.ObjectCounts.kept:type_name -> hopcopy.v1.ObjectCounts.KeptEntry
+	26, // 44: hopcopy.v1.ObjectCounts.kept_excluded_keys:type_name -> hopcopy.v1.ObjectFailure
+	51, // 45: hopcopy.v1.Plan.vms:type_name -> hopcopy.v1.Plan.VmsEntry
+	28, // 46: hopcopy.v1.Plan.routes:type_name -> hopcopy.v1.Route
+	52, // 47: hopcopy.v1.Plan.vm_types:type_name -> hopcopy.v1.Plan.VmTypesEntry
+	29, // 48: hopcopy.v1.Route.links:type_name -> hopcopy.v1.Link
+	31, // 49: hopcopy.v1.Bill.links:type_name -> hopcopy.v1.LinkCharge
+	32, // 50: hopcopy.v1.Bill.vms:type_name -> hopcopy.v1.VMCharge
+	29, // 51: hopcopy.v1.LinkCharge.link:type_name -> hopcopy.v1.Link
+	56, // 52: hopcopy.v1.Event.time:type_name -> google.protobuf.Timestamp
+	6,  // 53: hopcopy.v1.SubmitJobRequest.spec:type_name -> hopcopy.v1.JobSpec
+	1,  // 54: hopcopy.v1.ListJobsRequest.states:type_name -> hopcopy.v1.JobState
+	56, // 55: hopcopy.v1.ListJobsRequest.since:type_name -> google.protobuf.Timestamp
+	53, // 56: hopcopy.v1.ListJobsRequest.labels:type_name -> hopcopy.v1.ListJobsRequest.LabelsEntry
+	18, // 57: hopcopy.v1.ListJobsResponse.jobs:type_name -> hopcopy.v1.Job
+	18, // 58: hopcopy.v1.ListJobsResponse.probes:type_name -> hopcopy.v1.Job
+	6,  // 59: hopcopy.v1.GetWatchStateRequest.spec:type_name -> hopcopy.v1.JobSpec
+	54, // 60: hopcopy.v1.WatchState.delivered_masks:type_name -> hopcopy.v1.WatchState.DeliveredMasksEntry
+	18, // 61: hopcopy.v1.WatchState.unfinished_jobs:type_name -> hopcopy.v1.Job
+	56, // 62: hopcopy.v1.WatchState.other_filter_times:type_name -> google.protobuf.Timestamp
+	45, // 63: hopcopy.v1.Cluster.nodes:type_name -> hopcopy.v1.Node
+	2,  // 64: hopcopy.v1.JobSpec.OmittedDestinationsEntry.value:type_name -> hopcopy.v1.Location
+	34, // 65: hopcopy.v1.JobService.SubmitJob:input_type -> hopcopy.v1.SubmitJobRequest
+	14, // 66: hopcopy.v1.JobService.UploadListPiece:input_type -> hopcopy.v1.ListPiece
+	36, // 67: hopcopy.v1.JobService.GetJob:input_type -> hopcopy.v1.GetJobRequest
+	39, // 68: hopcopy.v1.JobService.ListJobs:input_type -> hopcopy.v1.ListJobsRequest
+	35, // 69: hopcopy.v1.JobService.PauseJob:input_type -> hopcopy.v1.JobReference
+	37, // 70: hopcopy.v1.JobService.ResumeJob:input_type -> hopcopy.v1.ResumeJobRequest
+	35, // 71: hopcopy.v1.JobService.CancelJob:input_type -> hopcopy.v1.JobReference
+	38, // 72: hopcopy.v1.JobService.RecordRequiredCost:input_type -> hopcopy.v1.RecordRequiredCostRequest
+	41, // 73: hopcopy.v1.JobService.GetWatchState:input_type -> hopcopy.v1.GetWatchStateRequest
+	43, // 74: hopcopy.v1.JobService.GetCluster:input_type -> hopcopy.v1.GetClusterRequest
+	18, // 75: hopcopy.v1.JobService.SubmitJob:output_type -> hopcopy.v1.Job
+	15, // 76: hopcopy.v1.JobService.UploadListPiece:output_type -> hopcopy.v1.UploadListPieceResponse
+	18, // 77: hopcopy.v1.JobService.GetJob:output_type -> hopcopy.v1.Job
+	40, // 78: hopcopy.v1.JobService.ListJobs:output_type -> hopcopy.v1.ListJobsResponse
+	18, // 79: hopcopy.v1.JobService.PauseJob:output_type -> hopcopy.v1.Job
+	18, // 80: hopcopy.v1.JobService.ResumeJob:output_type -> hopcopy.v1.Job
+	18, // 81: hopcopy.v1.JobService.CancelJob:output_type -> hopcopy.v1.Job
+	18, // 82: hopcopy.v1.JobService.RecordRequiredCost:output_type -> hopcopy.v1.Job
+	42, // 83: hopcopy.v1.JobService.GetWatchState:output_type -> hopcopy.v1.WatchState
+	44, // 84: hopcopy.v1.JobService.GetCluster:output_type -> hopcopy.v1.Cluster
+	75, // [75:85] is the sub-list for method output_type
+	65, // [65:75] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_hopcopy_v1_job_proto_init() }
@@ -4761,7 +4780,7 @@ func file_hopcopy_v1_job_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_hopcopy_v1_job_proto_rawDesc), len(file_hopcopy_v1_job_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   52,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
