@@ -423,9 +423,11 @@ type RequestFees struct {
 	// For the encryption key, if the request has content.
 	KeyNanodollars int64 `protobuf:"varint,3,opt,name=key_nanodollars,json=keyNanodollars,proto3" json:"key_nanodollars,omitempty"`
 	// A client's access check has found these fees and tested the server. Otherwise a destination's gateways do both.
-	Checked       bool `protobuf:"varint,4,opt,name=checked,proto3" json:"checked,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Checked bool `protobuf:"varint,4,opt,name=checked,proto3" json:"checked,omitempty"`
+	// For each GB that is written to a geo-redundant account.
+	ReplicationUsdPerGb float64 `protobuf:"fixed64,5,opt,name=replication_usd_per_gb,json=replicationUsdPerGb,proto3" json:"replication_usd_per_gb,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RequestFees) Reset() {
@@ -484,6 +486,13 @@ func (x *RequestFees) GetChecked() bool {
 		return x.Checked
 	}
 	return false
+}
+
+func (x *RequestFees) GetReplicationUsdPerGb() float64 {
+	if x != nil {
+		return x.ReplicationUsdPerGb
+	}
+	return 0
 }
 
 // InternetAccess describes a location that a local cluster's gateways reach from outside its region.
@@ -4203,12 +4212,13 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x0fbilling_project\x18\x05 \x01(\tR\x0ebillingProject\x12\x1c\n" +
 	"\tanonymous\x18\x06 \x01(\bR\tanonymous\x12\x10\n" +
 	"\x03acl\x18\a \x01(\tR\x03acl\x124\n" +
-	"\x16server_side_encryption\x18\b \x01(\tR\x14serverSideEncryption\"\xa8\x01\n" +
+	"\x16server_side_encryption\x18\b \x01(\tR\x14serverSideEncryption\"\xdd\x01\n" +
 	"\vRequestFees\x12)\n" +
 	"\x10read_nanodollars\x18\x01 \x01(\x03R\x0freadNanodollars\x12+\n" +
 	"\x11write_nanodollars\x18\x02 \x01(\x03R\x10writeNanodollars\x12'\n" +
 	"\x0fkey_nanodollars\x18\x03 \x01(\x03R\x0ekeyNanodollars\x12\x18\n" +
-	"\achecked\x18\x04 \x01(\bR\achecked\"\xe6\x01\n" +
+	"\achecked\x18\x04 \x01(\bR\achecked\x123\n" +
+	"\x16replication_usd_per_gb\x18\x05 \x01(\x01R\x13replicationUsdPerGb\"\xe6\x01\n" +
 	"\x0eInternetAccess\x12'\n" +
 	"\x0fdeclared_region\x18\x01 \x01(\tR\x0edeclaredRegion\x12-\n" +
 	"\x13download_usd_per_gb\x18\x02 \x01(\x01R\x10downloadUsdPerGb\x12<\n" +
