@@ -14,6 +14,8 @@ const arenaBytes = 16 << 10
 // Writer appends the fields of records.
 type Writer struct {
 	body []byte
+	// deltaBytes is as in Reader.
+	deltaBytes int
 }
 
 // NewWriter returns a writer with an initial capacity in bytes.
@@ -34,6 +36,7 @@ func (w *Writer) WriteText(value string) { w.body = varfield.AppendString(w.body
 // WriteDelta appends the length of the prefix that value shares with previous, and the remaining suffix.
 func (w *Writer) WriteDelta(previous, value string) {
 	w.body = varfield.AppendDelta(w.body, previous, value)
+	w.deltaBytes += len(value)
 }
 
 // Reader reads the fields that a Writer wrote. After an error it returns zero values, and Finish reports the error.

@@ -36,6 +36,8 @@ var (
 	ErrCorrupt = errors.New("corrupt file")
 	// ErrVersion means that an intact file was written in a format version that this build cannot read.
 	ErrVersion = errors.New("unsupported format version")
+	// ErrTooLarge means that no reader would accept a file of the given records.
+	ErrTooLarge = errors.New("file is too large")
 )
 
 // The constructors fail only for invalid options, and these are constant.
@@ -62,7 +64,18 @@ type Format struct {
 	OlderVersions []byte
 }
 
-// Encode returns the file that holds the recordCount records in writer.
+// EncodeChecked is Encode for records that their producer does not bound. It returns ErrTooLarge instead of a file that
+// Decode or a Reader would reject for its size.
+func (f Format) EncodeChecked(writer *Writer, recordCount int) ([]byte, error) {
+	if size := max(len(writer.body), writer.deltaBytes); size > maxBodyBytes || recordCount > MaxRecords {
+		return nil, fmt.Errorf("%w: %d %s records of %d bytes exceed the limit of %d records or %d bytes",
+			ErrTooLarge, recordCount, f.Magic, size, MaxRecords, maxBodyBytes)
+	}
+	return f.Encode(writer, recordCount), nil
+}
+
+// Encode returns the file that holds the recordCount records in writer. The caller keeps them within the limits of
+// EncodeChecked.
 func (f Format) Encode(writer *Writer, recordCount int) []byte {
 	content := make([]byte, 0, headerSize+len(writer.body)+ChecksumSize)
 	content = append(append(content, f.Magic...), f.Version)

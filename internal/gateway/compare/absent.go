@@ -42,7 +42,11 @@ type absentMerger struct {
 func (c *Config) addAbsentKeys(ranges pipeline.Stream[*keyRange]) pipeline.Stream[[]manifest.Entry] {
 	return func(ctx context.Context, emit func([]manifest.Entry) error) (err error) {
 		keys := store.KeyRange{StartAfter: string(c.Checkpoint.GetLastKey()), LastKey: c.Cursor.GetLastKey()}
-		nextNeeded, stop := iter.Pull2(c.PreviousPasses.StreamNeeded(keys, c.hasSentinelGlobs()).Iterate(ctx))
+		needed := c.PreviousPasses.StreamNeeded(keys, c.hasSentinelGlobs(), func(err error) {
+			c.warnOnce(nil, "an earlier listing is damaged, so the job may not report an uncopied key that has since left "+
+				"the source: %v", err)
+		})
+		nextNeeded, stop := iter.Pull2(needed.Iterate(ctx))
 		defer stop()
 		m := &absentMerger{Config: c, emit: emit, nextNeeded: nextNeeded, previousKey: keys.StartAfter}
 		m.failedPrefixes = slices.Clone(c.Checkpoint.GetFailedPrefixes())

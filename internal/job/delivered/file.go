@@ -65,7 +65,7 @@ func readFile(ctx context.Context, work store.Metadata, spec *hopcopyv1.JobSpec,
 	return f, reader.Finish()
 }
 
-func (f *file) encodeContent() []byte {
+func (f *file) encodeContent() ([]byte, error) {
 	writer, previous := recordfile.NewWriter(0), ""
 	writer.WriteText(f.filterID)
 	writer.WriteInt(f.coveredUntil.Unix())
@@ -74,5 +74,5 @@ func (f *file) encodeContent() []byte {
 		writer.WriteDelta(previous, directory)
 		previous = directory
 	}
-	return fileFormat.Encode(writer, 1)
+	return fileFormat.EncodeChecked(writer, 1)
 }

@@ -98,12 +98,13 @@ func ReadState(ctx context.Context, work store.Metadata, spec *hopcopyv1.JobSpec
 	}
 	err = pipeline.VisitIndexes(ctx, len(files), len(files), func(ctx context.Context, index int) error {
 		f := files[index]
-		previous := f.encodeContent()
+		previous, _ := f.encodeContent() // The records of a stored file are within its limits.
 		f.replayJobs(jobs, spec, spec.GetDestinations()[index])
-		if content := f.encodeContent(); !bytes.Equal(content, previous) {
-			return work.WriteMetadata(ctx, Directory+"/"+f.targetID, content)
+		content, err := f.encodeContent()
+		if err != nil || bytes.Equal(content, previous) {
+			return err
 		}
-		return nil
+		return work.WriteMetadata(ctx, Directory+"/"+f.targetID, content)
 	})
 	if err != nil {
 		return nil, fmt.Errorf("write the work store's index of delivered directories: %w", err)

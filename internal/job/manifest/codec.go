@@ -50,6 +50,15 @@ const (
 
 // EncodeSegment serializes a segment of at most recordfile.MaxRecords entries.
 func EncodeSegment(segment Segment) []byte {
+	return segmentFormat.Encode(writeSegment(segment), len(segment.Entries))
+}
+
+// encodeStoredSegment is EncodeSegment for a file, whose writer cannot learn that a reader has rejected it.
+func encodeStoredSegment(segment Segment) ([]byte, error) {
+	return segmentFormat.EncodeChecked(writeSegment(segment), len(segment.Entries))
+}
+
+func writeSegment(segment Segment) *recordfile.Writer {
 	writer := recordfile.NewWriter(len(segment.Entries) * typicalEntryBytes)
 	writer.WriteUint(selectBit(segment.PublishLast, 1))
 	writer.WriteUint(uint64(segment.Depth))
@@ -60,7 +69,7 @@ func EncodeSegment(segment Segment) []byte {
 		writeEntry(writer, previous, &segment.Entries[i])
 		previous = &segment.Entries[i]
 	}
-	return segmentFormat.Encode(writer, len(segment.Entries))
+	return writer
 }
 
 // EncodeEntries is EncodeSegment for an ordinary segment.

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// maxCauseBytes keeps the failures of a full segment within the size limit of a file.
+	// maxCauseBytes keeps the failures of a full segment at one destination within the size limit of a file.
 	maxCauseBytes = 1024
 	// CauseSeparator separates the causes of one key at several destinations.
 	CauseSeparator = "; and "

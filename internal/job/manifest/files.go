@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/base/recordfile"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -20,6 +21,8 @@ const (
 	SegmentSuffix  = ".segment"
 	FailuresSuffix = ".failures"
 )
+
+const failureWriteConcurrency = 8
 
 // FormatJobDirectory returns the metadata directory that holds all of a job's manifests.
 func FormatJobDirectory(jobID string) string { return "jobs/" + jobID }
@@ -44,7 +47,10 @@ func formatSegmentName(jobID string, pass uint32, index uint64, digest []byte) s
 func WriteSegment(ctx context.Context, work store.Metadata, jobID string, pass uint32, index uint64, attempt []byte,
 	segment Segment,
 ) ([]byte, error) {
-	content := EncodeSegment(segment)
+	content, err := encodeStoredSegment(segment)
+	if err != nil {
+		return nil, fmt.Errorf("encode segment %d: %w", index, err)
+	}
 	digest := slices.Concat(attempt, recordfile.GetChecksum(content))
 	ctx = store.WithRepeatableWrites(ctx) // The name determines the content.
 	if err := work.WriteMetadata(ctx, formatSegmentName(jobID, pass, index, digest), content); err != nil {
@@ -63,15 +69,40 @@ func ReadSegment(ctx context.Context, work store.Metadata, jobID string, pass ui
 
 // WriteFailures stores the keys and the decisions of the entries that failed in task. It replaces the failures of an
 // earlier task with the same destinations, so a segment that is assigned again calls it even without failures.
+// Failures that exceed one file become a directory of that name.
 func WriteFailures(ctx context.Context, work store.Metadata, jobID string, pass uint32, task *wire.SegmentTask,
 	failed []Entry,
 ) error {
-	name := fmt.Sprintf("%s/%s.%08x%s", FormatPassDirectory(jobID, pass), recordfile.FormatIndex(task.GetIndex()),
-		task.GetDestinationMask(), FailuresSuffix)
-	if len(failed) == 0 {
-		return work.DeleteMetadata(ctx, name)
+	indexText := recordfile.FormatIndex(task.GetIndex())
+	name := fmt.Sprintf("%s/%s.%08x%s", FormatPassDirectory(jobID, pass), indexText, task.GetDestinationMask(),
+		FailuresSuffix)
+	pieces := splitFailures(failed)
+	if len(pieces) != 1 || task.GetInspectFirst() {
+		if err := work.DeleteMetadata(ctx, name); err != nil {
+			return err
+		}
 	}
-	return work.WriteMetadata(ctx, name, EncodeEntries(failed))
+	return pipeline.VisitIndexes(ctx, len(pieces), failureWriteConcurrency, func(ctx context.Context, i int) error {
+		content, err := encodeStoredSegment(Segment{Entries: pieces[i]})
+		if err != nil {
+			return fmt.Errorf("encode the failures of segment %d: %w", task.GetIndex(), err)
+		} else if len(pieces) == 1 {
+			return work.WriteMetadata(ctx, name, content)
+		}
+		return work.WriteMetadata(ctx, fmt.Sprintf("%s/%s.%d%s", name, indexText, i, FailuresSuffix), content)
+	})
+}
+
+// splitFailures returns the entries of each file.
+func splitFailures(failed []Entry) (pieces [][]Entry) {
+	for len(failed) > 0 {
+		count := 0
+		for textBytes := 0; count < len(failed) && textBytes < recordfile.TargetTextBytes; count++ {
+			textBytes += failed[count].CountTextBytes()
+		}
+		pieces, failed = append(pieces, failed[:count]), failed[count:]
+	}
+	return pieces
 }
 
 // ReadFile decodes a record file of the work store. It returns ErrSegmentLost if the file is missing or corrupt, or if

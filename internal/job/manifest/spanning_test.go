@@ -118,7 +118,7 @@ func TestEachShardFindsTheNeededKeysOfAShardedPass(t *testing.T) {
 		}
 		passes := shard.NewPreviousPasses(newReader(work), 2)
 		for _, keys := range drawRanges(t) {
-			for entry, err := range passes.StreamNeeded(keys, true).Iterate(t.Context()) {
+			for entry, err := range passes.StreamNeeded(keys, true, func(err error) { t.Error(err) }).Iterate(t.Context()) {
 				require.NoError(t, err)
 				found = append(found, entry.Key)
 			}

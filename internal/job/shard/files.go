@@ -44,8 +44,10 @@ type indexedFiles struct {
 	name    string
 	digest  []byte
 	attempt Attempt
-	// failureNames has one file for each set of destinations that a segment was assigned for.
+	// failureNames has the files of each set of destinations that a segment was assigned for.
 	failureNames []string
+	// followsGap means that a lower index of the same block has no file.
+	followsGap bool
 }
 
 // parseFileName returns a digest unless name is that of a segment's failures.
@@ -70,7 +72,7 @@ func parseFileName(name, suffix string) (file indexedFiles, isValid bool) {
 }
 
 // listFiles selects the file of each index that no later attempt supersedes. It returns them with
-// manifest.ErrSegmentLost if a block has a gap, and then omits the rest of that block.
+// manifest.ErrSegmentLost if a block has a gap.
 func listFiles(ctx context.Context, work store.Metadata, directory, suffix string) (selected []indexedFiles, _ error) {
 	var gapErr error
 	var attempts []Attempt // Those whose limits are not passed, in ascending order.
@@ -97,12 +99,12 @@ func listFiles(ctx context.Context, work store.Metadata, directory, suffix strin
 			continue
 		}
 		attempts = slices.Compact(append(attempts, file.attempt))
-		switch {
-		case isRepeated:
-			selected[last] = file
-		case file.index%manifest.BlockSize == 0 || last >= 0 && selected[last].index == file.index-1:
-			selected = append(selected, file)
-		case gapErr == nil:
+		if isRepeated {
+			selected, last = selected[:last], last-1
+		}
+		file.followsGap = file.index%manifest.BlockSize != 0 &&
+			(last < 0 || selected[last].followsGap || selected[last].index != file.index-1)
+		if selected = append(selected, file); file.followsGap && gapErr == nil {
 			gapErr = fmt.Errorf("%w: %s has no file with index %d", manifest.ErrSegmentLost, directory, file.index-1)
 		}
 	}

@@ -43,8 +43,10 @@ func (p *PreviousPasses) listPassFiles(ctx context.Context) ([][]indexedFiles, e
 	passes, err := ListRecentPasses(ctx, p.reader.Work, p.reader.JobID, p.pass-1)
 	files := make([][]indexedFiles, len(passes))
 	for i := 0; i < len(passes) && err == nil; i++ {
-		files[i], err = p.reader.listSegments(ctx, passes[i])
-		err = ignoreLoss(err)
+		// An interrupted listing leaves gaps. The files after one describe the source as well as those before it.
+		if files[i], err = p.reader.listSegments(ctx, passes[i]); errors.Is(err, manifest.ErrSegmentLost) {
+			err = nil
+		}
 	}
 	if err == nil {
 		p.files = files
@@ -52,27 +54,22 @@ func (p *PreviousPasses) listPassFiles(ctx context.Context) ([][]indexedFiles, e
 	return p.files, err
 }
 
-func ignoreLoss(err error) error {
-	if errors.Is(err, manifest.ErrSegmentLost) {
-		return nil
-	}
-	return err
-}
-
 // StreamNeeded streams, in key order, the objects among keys that the previous pass had to copy. It omits the
 // sentinels unless hasSentinels is set. A pass whose listing was interrupted has copied nothing, so it also has those of
-// the pass before it. A nil p has no pass.
-func (p *PreviousPasses) StreamNeeded(keys store.KeyRange, hasSentinels bool) pipeline.Stream[manifest.Entry] {
+// the pass before it. A nil p has no pass. The stream omits only the keys of a lost file, and passes its error to
+// reportLoss, whose calls may be concurrent.
+func (p *PreviousPasses) StreamNeeded(keys store.KeyRange, hasSentinels bool, reportLoss func(error),
+) pipeline.Stream[manifest.Entry] {
 	if p == nil {
 		return pipeline.StreamSlice[manifest.Entry](nil)
 	}
 	return func(ctx context.Context, emit func(manifest.Entry) error) error {
-		return p.emitNeeded(ctx, keys, hasSentinels, emit)
+		return p.emitNeeded(ctx, keys, hasSentinels, reportLoss, emit)
 	}
 }
 
 func (p *PreviousPasses) emitNeeded(ctx context.Context, keys store.KeyRange, hasSentinels bool,
-	emit func(manifest.Entry) error,
+	reportLoss func(error), emit func(manifest.Entry) error,
 ) error {
 	passFiles, err := p.listPassFiles(ctx)
 	if err != nil {
@@ -86,7 +83,7 @@ func (p *PreviousPasses) emitNeeded(ctx context.Context, keys store.KeyRange, ha
 		} else if err != nil {
 			return err
 		}
-		segments := p.streamNeeded(selected, keys)
+		segments := p.streamNeeded(selected, keys, reportLoss)
 		streams := []pipeline.Stream[manifest.Entry]{streamNeededObjects(segments)}
 		if hasSentinels {
 			streams = append(streams, streamNeededSentinels(segments))
@@ -134,16 +131,24 @@ func WasNeeded(previous decision.Decision) bool {
 		previous.Reason == decision.Vanished
 }
 
-// streamNeeded streams the segments of files, reduced to their needed objects among keys. A lost segment ends the pass.
-func (p *PreviousPasses) streamNeeded(files []indexedFiles, keys store.KeyRange) pipeline.Stream[manifest.Segment] {
+// streamNeeded streams the segments of files, reduced to their needed objects among keys.
+func (p *PreviousPasses) streamNeeded(files []indexedFiles, keys store.KeyRange, reportLoss func(error),
+) pipeline.Stream[manifest.Segment] {
+	skipLostFile := func(err error) error {
+		if !errors.Is(err, manifest.ErrSegmentLost) {
+			return err
+		}
+		reportLoss(err)
+		return nil
+	}
 	return func(ctx context.Context, emit func(manifest.Segment) error) error {
-		return ignoreLoss(p.reader.streamFiles(files)(ctx, func(segment manifest.Segment) error {
+		return p.reader.streamFiles(files, skipLostFile)(ctx, func(segment manifest.Segment) error {
 			segment.Entries = slices.DeleteFunc(segment.Entries, func(entry manifest.Entry) bool {
 				return !keys.Contains(entry.Key) || entry.Role == manifest.RoleRange || entry.Kind == store.KindDirectory ||
 					!slices.ContainsFunc(entry.Decisions, WasNeeded)
 			})
 			return emit(segment)
-		}))
+		})
 	}
 }
 

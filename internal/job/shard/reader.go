@@ -66,7 +66,8 @@ func (r Reader) streamSegments(pass uint32, endsAtGap bool) pipeline.Stream[mani
 		if err != nil && (!endsAtGap || !errors.Is(err, manifest.ErrSegmentLost)) {
 			return err
 		}
-		return r.streamFiles(slices.DeleteFunc(files, r.isUncounted))(ctx, emit)
+		files = slices.DeleteFunc(files, func(file indexedFiles) bool { return file.followsGap || r.isUncounted(file) })
+		return r.streamFiles(files, func(err error) error { return err })(ctx, emit)
 	}
 }
 
@@ -77,16 +78,23 @@ func (r Reader) isUncounted(file indexedFiles) bool {
 	})
 }
 
-func (r Reader) streamFiles(files []indexedFiles) pipeline.Stream[manifest.Segment] {
+// streamFiles passes the error of each unreadable file to handleError, and omits only that file if the result is nil.
+func (r Reader) streamFiles(files []indexedFiles, handleError func(error) error) pipeline.Stream[manifest.Segment] {
 	return pipeline.Map(pipeline.StreamSlice(files), readConcurrency, func(ctx context.Context, file indexedFiles,
 	) (manifest.Segment, error) {
 		segment, err := manifest.ReadFile(ctx, r.Work, file.name, file.digest, r.Decode)
-		for i := 0; i < len(file.failureNames) && err == nil; i++ {
-			var failures manifest.Segment
-			failures, err = manifest.ReadFile(ctx, r.Work, file.failureNames[i], nil, r.Decode)
-			r.mergeFailures(segment.Entries, failures.Entries, r.getInterruptedMask(file.index))
+		if err != nil {
+			return manifest.Segment{}, handleError(err)
 		}
-		return segment, err
+		for _, name := range file.failureNames {
+			failures, err := manifest.ReadFile(ctx, r.Work, name, nil, r.Decode)
+			if err == nil {
+				r.mergeFailures(segment.Entries, failures.Entries, r.getInterruptedMask(file.index))
+			} else if err = handleError(err); err != nil {
+				return manifest.Segment{}, err
+			}
+		}
+		return segment, nil
 	})
 }
 

@@ -2,13 +2,19 @@ package shard
 
 import (
 	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/hopcopy/hopcopy/internal/base/bitmask"
+	"github.com/hopcopy/hopcopy/internal/base/recordfile"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/fakestore"
+	"github.com/hopcopy/hopcopy/internal/store/local"
 	"github.com/hopcopy/hopcopy/internal/wire"
 	"github.com/stretchr/testify/require"
 )
@@ -118,4 +124,66 @@ func TestSummariesMustCoverEachKeyOnce(t *testing.T) {
 	sizes, err := readSizes()
 	require.NoError(t, err)
 	require.Equal(t, []int{summaryPieceBytes, 1}, sizes)
+}
+
+// listNeededKeys returns the keys that pass 1 had to copy, and the number of reported losses.
+func listNeededKeys(t *testing.T, work store.Metadata) (keys []string, lossCount int32) {
+	var losses atomic.Int32
+	needed := NewPreviousPasses(newReader(work), 2).StreamNeeded(store.KeyRange{}, false, func(error) { losses.Add(1) })
+	for entry, err := range needed.Iterate(t.Context()) {
+		require.NoError(t, err)
+		keys = append(keys, entry.Key)
+	}
+	return keys, losses.Load()
+}
+
+func TestFailuresThatExceedOneFileAreReadAndReplaced(t *testing.T) {
+	work, err := local.Open(t.TempDir(), local.SyncFiles) // A file and a directory cannot share a name here.
+	require.NoError(t, err)
+	defer work.Close()
+	var entries, failed []manifest.Entry
+	for i := range 600 {
+		decisions := slices.Repeat([]decision.Decision{{Action: decision.Send}}, manifest.MaxDestinationCount)
+		entries = append(entries, manifest.BuildKeyEntry(fmt.Sprintf("%04d", i), manifest.RoleWhole, decisions...))
+		failed = append(failed, entries[i].Clone())
+		failed[i].FailDestinations(math.MaxUint32, decision.TransferFailure, strings.Repeat("x", 1000))
+	}
+	_, err = manifest.WriteSegment(t.Context(), work, "job", 1, 0, Attempt{Number: 1}.Encode(0),
+		manifest.Segment{Entries: entries})
+	require.NoError(t, err)
+	for i, failedCount := range []int{600, 100, 1, 100, 0} {
+		task := &wire.SegmentTask{InspectFirst: i > 0}
+		require.NoError(t, manifest.WriteFailures(t.Context(), work, "job", 1, task, failed[:failedCount]))
+		for segment, err := range newReader(work).StreamPass(1).Iterate(t.Context()) {
+			require.NoError(t, err)
+			require.Len(t, segment.Entries, len(entries))
+			for index, entry := range segment.Entries {
+				require.Equal(t, index < failedCount, entry.GetMask(decision.Fail) == math.MaxUint32, entry.Key)
+			}
+		}
+	}
+}
+
+func TestOversizedSegmentIsNotWritten(t *testing.T) {
+	entry := manifest.BuildKeyEntry(strings.Repeat("k", 1<<20), manifest.RoleWhole) // Only its expansion is too large.
+	_, err := manifest.WriteSegment(t.Context(), fakestore.New(), "job", 1, 0, nil,
+		manifest.Segment{Entries: slices.Repeat([]manifest.Entry{entry}, 17)})
+	require.ErrorIs(t, err, recordfile.ErrTooLarge)
+}
+
+func TestPreviousPassOmitsOnlyTheKeysOfALostFile(t *testing.T) {
+	work := fakestore.New()
+	for index, key := range map[uint64]string{0: "a", 1: "b", 2: "corrupt", 3: "d", 5: "f"} {
+		writeTestSegment(t, work, index, Attempt{Number: 1}, key)
+	}
+	failed := manifest.BuildKeyEntry("b", manifest.RoleWhole, decision.Decision{Action: decision.Fail})
+	require.NoError(t, manifest.WriteFailures(t.Context(), work, "job", 1, &wire.SegmentTask{Index: 1},
+		[]manifest.Entry{failed}))
+	files, _ := newReader(work).listSegments(t.Context(), 1)
+	for _, name := range []string{files[1].failureNames[0], files[2].name} {
+		require.NoError(t, work.WriteMetadata(t.Context(), name, []byte("corrupt")))
+	}
+	keys, lossCount := listNeededKeys(t, work)
+	require.Equal(t, []string{"a", "b", "d", "f"}, keys)
+	require.EqualValues(t, 2, lossCount)
 }

@@ -1,0 +1,11 @@
+# Bug 470: a segment's failures exceeded what any reader accepts
+
+- **Found by** a model testing the product.
+- **Symptom.** With 1,024 failed keys of 700 bytes at 32 destinations, `job report` had no rows. After a pause the job forgot a key that it had never copied, and ended `done`.
+- **Cause.** The failures of a segment were one file, whose bound held for one destination only. `Encode` did not check the 16 MiB that `Decode` enforces.
+  The next pass took the first undecodable file, or the first gap, for the end of its predecessor.
+- **Fix.** By [the rule](errors-are-not-absence.md): failures above 2 MiB of text become a directory of files under the same name, so one deletion still replaces them.
+  The base names start with the index, so the reader is unchanged. A stored segment is checked against the reader's limits. The next pass skips only a lost file, and warns of a corrupt one.
+- **Rejected.** Storing each cause once: causes name the destination, so 262,144 of them can differ. Shortening them to fit leaves 40 bytes each.
+- **Cost.** One more deletion for a repeated task that has failures. No format changes. An oversized file that an earlier release wrote stays unreadable for `job report`.
+- **Tests.** `TestFailuresThatExceedOneFileAreReadAndReplaced`, `TestPreviousPassOmitsOnlyTheKeysOfALostFile`, `TestOversizedSegmentIsNotWritten`.
