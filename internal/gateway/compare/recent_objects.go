@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
+	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/local"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
@@ -19,16 +20,25 @@ func (c *Config) isTooRecent(object *store.Object) bool {
 	return c.isLaterSentinel(object)
 }
 
-// isLaterSentinel reports whether object is a sentinel that was written after the start of the listing.
+// isLaterSentinel reports whether object is a sentinel that may have got its key after the start of the listing.
 func (c *Config) isLaterSentinel(object *store.Object) bool {
 	if c.DeferSentinelsFrom.IsZero() || !c.PublishLast(object.Key) {
 		return false
 	}
-	writeTime := object.ModTime
-	if root, isDirectory := storeurl.GetDirectory(c.spec.GetSource().GetUrl()); isDirectory {
-		writeTime = local.ReadChangeTime(filepath.Join(root, object.Key)) // A rename keeps the modification time.
+	root, isDirectory := storeurl.GetDirectory(c.spec.GetSource().GetUrl())
+	if !isDirectory {
+		return !object.ModTime.Before(c.DeferSentinelsFrom)
 	}
-	return !writeTime.Before(c.DeferSentinelsFrom)
+	// A rename keeps the modification time, and changes the status of only the renamed file and of its parent.
+	hasChanged := func(key string) bool {
+		return !local.ReadChangeTime(filepath.Join(root, key)).Before(c.DeferSentinelsFrom)
+	}
+	for directory := range manifest.IterateParents(object.Key) {
+		if hasChanged(directory) && hasChanged(manifest.GetParentPrefix(directory)) {
+			return true
+		}
+	}
+	return hasChanged(object.Key)
 }
 
 // DeferLaterSentinels sets DeferSentinelsFrom. A listing is no snapshot, so it may have a sentinel that was written

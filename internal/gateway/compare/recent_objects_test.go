@@ -59,7 +59,8 @@ func TestSentinelThatABucketGetsDuringItsListingIsDeferred(t *testing.T) {
 func TestSentinelThatADirectoryGetsDuringItsListingIsDeferred(t *testing.T) {
 	f := newFixture(t)
 	root := t.TempDir()
-	for _, name := range []string{"early.done", "staged"} {
+	for _, name := range []string{"early.done", "staged", "staged-run/lane/x.done", "runs/old/x.done"} {
+		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(root, name)), 0o755))
 		require.NoError(t, os.WriteFile(filepath.Join(root, name), nil, 0o644))
 	}
 	require.NoError(t, f.config.ApplySelection(&hopcopyv1.JobSpec{
@@ -74,4 +75,9 @@ func TestSentinelThatADirectoryGetsDuringItsListingIsDeferred(t *testing.T) {
 	require.NoError(t, os.Rename(filepath.Join(root, "staged"), filepath.Join(root, "late.done")))
 	require.True(t, f.config.isTooRecent(&store.Object{Key: "late.done"}))
 	require.False(t, f.config.isTooRecent(&store.Object{Key: "early.done"}))
+
+	// Another shard may have read the root before the rename, and so lack the other files of the directory.
+	require.NoError(t, os.Rename(filepath.Join(root, "staged-run"), filepath.Join(root, "late-run")))
+	require.True(t, f.config.isTooRecent(&store.Object{Key: "late-run/lane/x.done"}))
+	require.False(t, f.config.isTooRecent(&store.Object{Key: "runs/old/x.done"}))
 }
