@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"math"
 	"strings"
 
@@ -21,4 +22,15 @@ func GetMetadataLimit(name string) units.Bytes {
 		return math.MaxInt64 - 1 // A reader may ask for one more byte.
 	}
 	return MaxMetadataBytes
+}
+
+// CheckMetadataSize returns an *ObjectError for content that ReadMetadata would not return.
+func CheckMetadataSize(name string, content []byte) error {
+	if limit := GetMetadataLimit(name); units.Bytes(len(content)) > limit {
+		return &ObjectError{
+			Key: MetadataDirectory + "/" + name,
+			Err: fmt.Errorf("the file has %d bytes, expected at most %d", len(content), limit),
+		}
+	}
+	return nil
 }

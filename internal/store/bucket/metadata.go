@@ -100,6 +100,9 @@ func (m *metadataFiles) CreateMetadata(ctx context.Context, name string, content
 func (m *metadataFiles) putMetadata(
 	ctx context.Context, name string, content []byte, precondition store.Version,
 ) error {
+	if err := store.CheckMetadataSize(name, content); err != nil {
+		return err
+	}
 	name, err := m.resolveMetadata(name)
 	if err != nil {
 		return err

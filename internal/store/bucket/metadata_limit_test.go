@@ -21,7 +21,12 @@ func TestOversizedMetadataFileIsEmptyAndNotDownloaded(t *testing.T) {
 		name           string
 		expectedLength int
 	}{{"owner.json", 0}, {store.SavedStatePrefix + "state.zip", len(oversized)}} {
-		require.NoError(t, b.store.WriteMetadata(t.Context(), test.name, oversized))
+		if err := b.store.WriteMetadata(t.Context(), test.name, oversized); test.expectedLength == 0 {
+			require.ErrorContains(t, err, "at most")
+			require.NoError(t, b.direct.PutObject(t.Context(), "copy/.hopcopy/"+test.name, oversized, nil))
+		} else {
+			require.NoError(t, err)
+		}
 		content, err := b.store.ReadMetadata(t.Context(), test.name)
 		require.NoError(t, err)
 		require.Equal(t, test.expectedLength, len(content))

@@ -75,6 +75,9 @@ func skipWait() error { return nil }
 // WriteRevocableAfter implements store.MetadataPreparer. No fence can falsify the precondition that a name is absent,
 // so the content is staged as an upload of one part, which a fence discards.
 func (w *writer) WriteRevocableAfter(ctx context.Context, name string, content []byte, wait func() error) error {
+	if err := store.CheckMetadataSize(name, content); err != nil {
+		return err
+	}
 	file := store.Object{Key: joinName(store.MetadataDirectory, name), Size: units.Bytes(len(content))}
 	upload := func() error {
 		return w.uploadSinglePart(ctx, locateMetadataUpload(w.jobID, w.gatewayID),

@@ -7,6 +7,7 @@ package local
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -161,7 +162,7 @@ func (t *directoryTree) makeDirectory(path string) error {
 		func(p confinedPath) error { return unix.Mkdirat(p.parentFD, p.name, directoryMode) })
 }
 
-// readFile returns no content for a file of more than maxBytes.
+// readFile returns unix.EFBIG for a file of more than maxBytes.
 func (t *directoryTree) readFile(path string, maxBytes units.Bytes) ([]byte, error) {
 	file, err := t.openFile(path, unix.O_RDONLY, 0)
 	if err != nil {
@@ -169,8 +170,10 @@ func (t *directoryTree) readFile(path string, maxBytes units.Bytes) ([]byte, err
 	}
 	defer file.Close()
 	info, err := file.Stat()
-	if err != nil || units.Bytes(info.Size()) > maxBytes {
+	if err != nil {
 		return nil, err
+	} else if units.Bytes(info.Size()) > maxBytes {
+		return nil, fmt.Errorf("%q has %d bytes, expected at most %d: %w", path, info.Size(), maxBytes, unix.EFBIG)
 	}
 	content := bytes.NewBuffer(make([]byte, 0, info.Size()+bytes.MinRead))
 	_, err = content.ReadFrom(io.LimitReader(file, int64(maxBytes)))

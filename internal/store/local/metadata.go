@@ -1,6 +1,7 @@
 package local
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -62,6 +63,8 @@ func (m *metadataFiles) ReadMetadata(_ context.Context, name string) ([]byte, er
 	content, err := m.tree.readFile(m.tree.resolvePath(relativePath), store.GetMetadataLimit(name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("metadata file %q: %w", name, store.ErrNotFound)
+	} else if hasErrno(err, unix.EFBIG) {
+		return nil, nil // See store.MaxMetadataBytes.
 	}
 	return content, classifyError(err)
 }
@@ -82,7 +85,7 @@ func (m *metadataFiles) CreateMetadata(_ context.Context, name string, content [
 
 func (m *metadataFiles) commitMetadata(name string, content []byte, publish func(oldPath, newPath string) error) error {
 	relativePath, err := locateMetadata(name)
-	if err != nil {
+	if err := cmp.Or(err, store.CheckMetadataSize(name, content)); err != nil {
 		return err
 	}
 	for _, directory := range []string{temporaryPrefix, path.Dir(relativePath)} {

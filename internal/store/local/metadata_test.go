@@ -27,3 +27,12 @@ func TestOversizedMetadataFileIsEmpty(t *testing.T) {
 		require.EqualValues(t, test.expectedLength, len(content), test.name)
 	}
 }
+
+func TestOversizedMetadataIsNotWritten(t *testing.T) {
+	s := openTestStore(t)
+	require.NoError(t, s.WriteMetadata(t.Context(), "record", []byte("valid")))
+	require.ErrorContains(t, s.WriteMetadata(t.Context(), "record", make([]byte, store.MaxMetadataBytes+1)), "at most")
+	content, err := s.ReadMetadata(t.Context(), "record")
+	require.NoError(t, err)
+	require.Equal(t, "valid", string(content))
+}

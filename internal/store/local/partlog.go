@@ -30,7 +30,14 @@ const (
 	logNamePrefix     = "log-"
 	partRecordBytes   = 64
 	partRecordVersion = 1
+	// maxRecordsPerPart allows for parts that one gateway stages again.
+	maxRecordsPerPart = 16
 )
+
+// computeLogLimit keeps a file of another program from exhausting the memory. A larger log fails its upload by name.
+func computeLogLimit(upload store.Upload) units.Bytes {
+	return max(store.MaxMetadataBytes, units.Bytes(upload.CountParts())*maxRecordsPerPart*partRecordBytes)
+}
 
 // partRecord is a decoded record and its position.
 type partRecord struct {
@@ -95,7 +102,7 @@ func (t *directoryTree) readPartRecords(directory string, upload store.Upload) (
 	var records []partRecord
 	for _, name := range slices.Sorted(slices.Values(logNames)) {
 		logPath := directory + "/" + name
-		log, err := t.readFile(logPath, store.MaxMetadataBytes)
+		log, err := t.readFile(logPath, computeLogLimit(upload))
 		if err != nil {
 			return nil, err
 		}

@@ -77,7 +77,9 @@ func (s *Store) RemoveProbe(key string) error {
 func (s *Store) RemoveRecordedProbes(ctx context.Context) error {
 	err := s.visitEntries(ctx, probeRecordPrefix, func(name string) error {
 		key, err := s.readFile(s.resolvePath(probeRecordPrefix+name), unix.PathMax)
-		if err != nil || !strings.HasPrefix(path.Base(string(key)), ProbeNamePrefix) {
+		if hasErrno(err, unix.EFBIG) { // It names no probe.
+			return nil
+		} else if err != nil || !strings.HasPrefix(path.Base(string(key)), ProbeNamePrefix) {
 			return ignoreMissing(err)
 		}
 		return s.RemoveProbe(string(key))
