@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"io/fs"
 	"math"
 	"sync"
 	"time"
@@ -73,7 +74,7 @@ func (c pageCodec) restorePage(page bufferedPage) ([]store.Object, error) {
 	return decodeObjects(encoded)
 }
 
-// appendObjects encodes the fields that the objects of a bucket have.
+// appendObjects encodes every field.
 func appendObjects(output []byte, objects []store.Object) []byte {
 	output = binary.AppendUvarint(output, uint64(len(objects)))
 	previous := &store.Object{}
@@ -84,6 +85,12 @@ func appendObjects(output []byte, objects []store.Object) []byte {
 		output = binary.AppendUvarint(output, uint64(object.Size))
 		output = binary.AppendUvarint(output, uint64(object.Kind))
 		output = binary.AppendUvarint(output, uint64(object.Class))
+		output = binary.AppendUvarint(output, uint64(object.Archive))
+		if output = append(output, 0); object.IsRestoring {
+			output[len(output)-1] = 1
+		}
+		output = binary.AppendUvarint(output, uint64(object.Mode))
+		output = varfield.AppendString(output, string(object.ParentModes))
 		output = binary.AppendUvarint(output, uint64(object.ModTime.Unix()))
 		output = binary.AppendUvarint(output, uint64(object.ModTime.Nanosecond()))
 		previous = object
@@ -97,12 +104,16 @@ func decodeObjects(encoded []byte) ([]store.Object, error) {
 	previousKey := ""
 	for i := range objects {
 		objects[i] = store.Object{
-			Key:     decoder.ReadDelta(previousKey),
-			Version: store.Version(decoder.ReadString()),
-			Size:    units.Bytes(decoder.ReadInteger(math.MaxUint64)),
-			Kind:    store.Kind(decoder.ReadInteger(math.MaxUint8)),
-			Class:   store.StorageClass(decoder.ReadInteger(math.MaxUint8)),
-			ModTime: time.Unix(int64(decoder.ReadInteger(math.MaxUint64)), int64(decoder.ReadInteger(math.MaxInt64))).UTC(),
+			Key:         decoder.ReadDelta(previousKey),
+			Version:     store.Version(decoder.ReadString()),
+			Size:        units.Bytes(decoder.ReadInteger(math.MaxUint64)),
+			Kind:        store.Kind(decoder.ReadInteger(math.MaxUint8)),
+			Class:       store.StorageClass(decoder.ReadInteger(math.MaxUint8)),
+			Archive:     store.Archive(decoder.ReadInteger(math.MaxUint8)),
+			IsRestoring: decoder.ReadInteger(1) == 1,
+			Mode:        fs.FileMode(decoder.ReadInteger(math.MaxUint32)),
+			ParentModes: store.DirectoryModes(decoder.ReadString()),
+			ModTime:     time.Unix(int64(decoder.ReadInteger(math.MaxUint64)), int64(decoder.ReadInteger(math.MaxInt64))).UTC(),
 		}
 		previousKey = objects[i].Key
 	}
