@@ -9,7 +9,7 @@ import (
 const (
 	// Version identifies the protocols between clients, coordinators, pool hosts and gateways, the data plane's included.
 	// Processes of different versions refuse each other.
-	Version = 10
+	Version = 11
 
 	versionHeader = "Hopcopy-Wire-Version"
 )
