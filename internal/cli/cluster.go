@@ -11,7 +11,6 @@ import (
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/base/units"
-	"github.com/hopcopy/hopcopy/internal/client"
 	"github.com/hopcopy/hopcopy/internal/coordinator"
 	jobspec "github.com/hopcopy/hopcopy/internal/job/spec"
 	"github.com/hopcopy/hopcopy/internal/localcloud"
@@ -92,7 +91,7 @@ func newClusterUpCommand(options *globalOptions) *cobra.Command {
 			return err
 		})
 	addSupervisionFlags(command.Flags(), &options.clusterOptions.Supervision)
-	detach := command.Flags().Bool("detach", false, "return once the cluster is ready, and leave it running")
+	detach := command.Flags().Bool("detach", false, "return once every coordinator votes, and leave it running")
 	command.RunE = options.bindCluster(func(command *cobra.Command, local localcloud.Cluster) error {
 		if count := options.clusterOptions.CoordinatorCount; command.Flags().Changed("coordinators") && count != 1 &&
 			count != 3 {
@@ -104,8 +103,11 @@ func newClusterUpCommand(options *globalOptions) *cobra.Command {
 		if err := options.resolveWorkStore(command.Context()); err != nil {
 			return wrapExitCode(exitUsage, fmt.Errorf("--work-store: %w", err))
 		}
-		err := options.runWithClient(command, localcloud.PurposeStayUp, func(jobs *client.Client) error {
+		err := options.runWithConnection(command, localcloud.PurposeStayUp, nil, func(jobs clusterConnection) error {
 			if _, err := jobs.GetCluster(command.Context(), connect.NewRequest(&hopcopyv1.GetClusterRequest{})); err != nil {
+				return err
+			}
+			if err := jobs.session.WaitForVoters(command.Context()); err != nil {
 				return err
 			}
 			return options.printClusterStatus(command, local)

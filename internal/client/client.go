@@ -102,20 +102,33 @@ func (c *Client) Do(request *http.Request) (*http.Response, error) {
 // checkRelease returns errOtherRelease unless the coordinator at address has this wire version. It precedes each call,
 // because another release could apply the call with another meaning.
 func (c *Client) checkRelease(ctx context.Context, address string) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+"/healthz", nil)
+	header, _, err := c.fetchHealthCheck(ctx, address, "/healthz")
 	if err != nil {
 		return err
 	}
-	response, err := c.transport.RoundTrip(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if err := wire.CheckVersionHeader(response.Header, "coordinator", "client"); err != nil {
+	if err := wire.CheckVersionHeader(header, "coordinator", "client"); err != nil {
 		return connect.NewError(connect.CodeInvalidArgument,
 			fmt.Errorf("%w: %w, or restart a local cluster with 'hopcopy cluster down'", errOtherRelease, err))
 	}
 	return nil
+}
+
+// IsReady reports whether the coordinator at address leads, or votes and knows the leader.
+func (c *Client) IsReady(ctx context.Context, address string) bool {
+	_, statusCode, err := c.fetchHealthCheck(ctx, address, "/readyz")
+	return err == nil && statusCode == http.StatusOK
+}
+
+func (c *Client) fetchHealthCheck(ctx context.Context, address, path string) (_ http.Header, statusCode int, _ error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+path, nil)
+	if err != nil {
+		return nil, 0, err
+	}
+	response, err := c.transport.RoundTrip(request)
+	if err != nil {
+		return nil, 0, err
+	}
+	return response.Header, response.StatusCode, response.Body.Close()
 }
 
 // Close releases the client's connections.

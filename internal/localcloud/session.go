@@ -38,6 +38,8 @@ const (
 	releasePollInterval = 20 * time.Millisecond
 	// notificationTimeout bounds the wait of a temporary cluster for its webhook. The next start retries the events.
 	notificationTimeout = 20 * time.Second
+	// readinessTimeout bounds the wait for a coordinator that copies the leader's state before it votes.
+	readinessTimeout = 2 * time.Minute
 	// maxRestartCount bounds how often one session restarts nodes that have exited.
 	maxRestartCount = 10
 )
@@ -151,6 +153,24 @@ func (s *Session) CheckProfile(options Options) error {
 	}
 	return fmt.Errorf("%w: the files of --profile or --prices have changed since the cluster in %s started; "+
 		"stop it with 'hopcopy cluster down' to apply them", ErrInvalidOptions, s.cluster.Directory)
+}
+
+// WaitForVoters waits until every coordinator votes. Before that, the loss of the leader stops the cluster.
+func (s *Session) WaitForVoters(ctx context.Context) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
+	defer cancel()
+	for _, id := range s.settings.listCoordinatorIDs() {
+		if !concurrent.PollUntil(ctx, releasePollInterval, func() bool {
+			err = s.restartNodes()
+			return err != nil || s.IsReady(ctx, s.settings.Addresses[id])
+		}) {
+			return fmt.Errorf("%s has no vote, so the loss of the leader would stop the cluster; see %s: %w",
+				id, s.cluster.getLogPath(id), ctx.Err())
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // GetWebhookURL returns the webhook that the cluster runs with, which may be empty.

@@ -136,6 +136,9 @@ func (h *history) addCommand(period interval, c *command) {
 		job.reports = append(job.reports, sample[[]reportRow]{period, c, rows})
 	default:
 		job := decodeDocument[harness.Job](h, c.Stdout)
+		if job.ID == "" && c.ExitCode != 0 {
+			return // The document is an error, as when no leader answers.
+		}
 		if h.jobs[job.ID] == nil {
 			h.jobs[job.ID] = &jobHistory{id: job.ID, requiredVersions: h.listSourceVersions()}
 		}

@@ -169,3 +169,9 @@ func TestStatedCapIsCheckedAfterTheLastFault(t *testing.T) {
 		require.Len(t, findSequenceViolations(test.events)[promiseStatedCap], test.expectedCount, name)
 	}
 }
+
+func TestErrorDocumentIsNoReplyAboutAJob(t *testing.T) {
+	record := newExampleRecord()
+	record.status.Result = harness.Result{Stdout: `{"error":"no leader"}`, ExitCode: 1}
+	require.Empty(t, record.findViolations())
+}

@@ -4,6 +4,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -113,4 +114,14 @@ func TestClusterUpReplacesACoordinatorThatIsStillExiting(t *testing.T) {
 	status, err := harness.DecodeResult[harness.Status](process.WaitForResult(), 0)
 	require.NoError(t, err)
 	require.Len(t, status.Nodes, 4)
+}
+
+func TestClusterUpReturnsOnceARestartedCoordinatorVotes(t *testing.T) {
+	f := newFixture(t)
+	nodes := f.StartCluster("--coordinators", "3").Nodes[:3]
+	follower := nodes[slices.IndexFunc(nodes, func(node harness.Node) bool { return !node.Leader })]
+	require.NoError(t, syscall.Kill(follower.PID, syscall.SIGKILL))
+	require.Len(t, f.StartCluster().Nodes, 4)
+	f.signalLeader(syscall.SIGKILL)
+	require.Empty(t, f.ListJobs())
 }

@@ -97,7 +97,7 @@ func (b *testbed) runCommand(arguments ...string) {
 	}
 }
 
-// startNodes starts the nodes that are not running, and waits for a leader.
+// startNodes starts the nodes that are not running, and waits until every coordinator votes.
 func (b *testbed) startNodes() {
 	b.runCommand("cluster", "up", "--detach", "--coordinators", strconv.Itoa(b.schedule.CoordinatorCount))
 }
