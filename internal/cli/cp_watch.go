@@ -121,6 +121,11 @@ func (o *globalOptions) runWatch(command *cobra.Command, spec *hopcopyv1.JobSpec
 				len(summary.JobIDs), len(summary.PendingDirectories))
 		})
 	}
+	if o.rented != nil {
+		if err := o.checkDeploymentSettings(command); err != nil {
+			return err
+		}
+	}
 	if o.isRemote() || o.rented != nil {
 		return run(clusterConnection{})
 	}

@@ -80,7 +80,9 @@ func (o *globalOptions) runWithConnection(command *cobra.Command, purpose localc
 	isOwnJob func(*hopcopyv1.Job) bool, run func(clusterConnection) error,
 ) error {
 	maySpend := purpose != localcloud.PurposeInspect && o.order.Action != rentedcluster.ActionCancel
-	if maySpend && !o.isRemote() && !o.isDemo {
+	// A watch reads the configuration of a rented cluster again for each job.
+	isRentedSubmit := o.rented != nil && o.order.Action == rentedcluster.ActionSubmit
+	if (maySpend || isRentedSubmit) && !o.isRemote() && !o.isDemo {
 		if err := o.checkDeploymentSettings(command); err != nil {
 			return err
 		}
