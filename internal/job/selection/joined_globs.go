@@ -2,13 +2,16 @@ package selection
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 )
 
-// A joinedPiece is a part of exclude rules that may be lists of globs, such as "*.vcf" of "*.vcf,*.log".
+// A joinedPiece is a part of exclude rules that may be lists of globs, such as "*.vcf" of "*.vcf,*.log", or the glob
+// that a rule would be if its brackets and braces were part of a name.
 type joinedPiece struct {
-	pattern string
+	pattern   string
+	isLiteral bool
 	// ruleIndexes ascends.
 	ruleIndexes []int
 }
@@ -28,12 +31,17 @@ func newJoinedGlobs(rules []rule) *joinedGlobs {
 		if !r.excludes {
 			continue
 		}
-		for _, pattern := range splitJoinedGlobs(r.pattern) {
+		patterns := splitJoinedGlobs(r.pattern)
+		literal := escapeBrackets(r.pattern)
+		if literal != r.pattern {
+			patterns = append(patterns, literal)
+		}
+		for _, pattern := range patterns {
 			if index, isKnown := indexByPattern[pattern]; isKnown {
 				j.pieces[index].ruleIndexes = append(j.pieces[index].ruleIndexes, ruleIndex)
 			} else if compiled, err := compileGlob(pattern, r.flag, true); err == nil && !compiled.isCatchAll() {
 				indexByPattern[pattern] = len(j.pieces)
-				j.pieces = append(j.pieces, joinedPiece{pattern, []int{ruleIndex}})
+				j.pieces = append(j.pieces, joinedPiece{pattern, pattern == literal, []int{ruleIndex}})
 				j.rules = append(j.rules, rule{glob: compiled})
 			}
 		}
@@ -42,11 +50,27 @@ func newJoinedGlobs(rules []rule) *joinedGlobs {
 	return j
 }
 
-// splitJoinedGlobs returns the pieces between the separators "," and ";" and spaces outside braces, or nil if pattern
-// has none. Names such as "patient data" are common, so a piece after a space counts only if it starts with "*".
+// bracketOrEscape matches an escaped character, a bracket or a brace.
+var bracketOrEscape = regexp.MustCompile(`(?s)\\.|[][{}]`)
+
+func escapeBrackets(pattern string) string {
+	return bracketOrEscape.ReplaceAllStringFunc(pattern, func(token string) string {
+		return `\` + strings.TrimPrefix(token, `\`)
+	})
+}
+
+// alternationToBraces turns the alternatives of a regular expression into those of a glob.
+var alternationToBraces = strings.NewReplacer("(", "{", "|", ",", ")", "}")
+
+// splitJoinedGlobs returns the pieces between the separators ",", ";" and "|" and spaces outside braces, or nil if
+// pattern has none. Names such as "patient data" are common, so a piece after a space counts only if it starts with "*".
+// A pattern such as "(a|b)" also yields "{a,b}".
 func splitJoinedGlobs(pattern string) (pieces []string) {
-	if !strings.ContainsAny(pattern, ",; ") {
+	if !strings.ContainsAny(pattern, ",;| ") {
 		return nil
+	}
+	if strings.Contains(pattern, "|") && strings.ContainsAny(pattern, "({") {
+		pieces = append(pieces, alternationToBraces.Replace(pattern))
 	}
 	var piece strings.Builder
 	braceDepth := 0
@@ -57,7 +81,7 @@ func splitJoinedGlobs(pattern string) (pieces []string) {
 			braceDepth++
 		case token == "}" && braceDepth > 0:
 			braceDepth--
-		case braceDepth == 0 && (token == "," || token == ";" || token == " "):
+		case braceDepth == 0 && (token == "," || token == ";" || token == "|" || token == " "):
 			if text := piece.String(); text != "" && text != pattern && (!followsSpace || text[0] == '*') {
 				pieces = append(pieces, text)
 			}
@@ -80,9 +104,14 @@ func (j *joinedGlobs) listMatches(key string, ruleIndex int) (indexes []int) {
 	return indexes
 }
 
-// checkPieces rejects a rule without a match of which a piece has one. The counts are those of the pieces and of rules.
+// checkPieces rejects a rule without a match of which a piece has one, and any rule whose literal piece has one.
+// The counts are those of the pieces and of rules.
 func (j *joinedGlobs) checkPieces(pieceCounts []int64, rules []rule, ruleCounts []int64) error {
 	for index, piece := range j.pieces {
+		if piece.isLiteral && pieceCounts[index] > 0 {
+			return fmt.Errorf("%s does not match a key that has exactly that name, which would be copied; "+
+				"write %s to match the brackets and braces themselves", rules[piece.ruleIndexes[0]].flag, quoteGlob(piece.pattern))
+		}
 		unused := slices.IndexFunc(piece.ruleIndexes, func(ruleIndex int) bool { return ruleCounts[ruleIndex] == 0 })
 		if pieceCounts[index] > 0 && unused >= 0 {
 			return fmt.Errorf("%s matches nothing, but its part %s matches a key that would be copied; give each glob its "+

@@ -16,6 +16,10 @@ func TestExcludeThatJoinsSeveralGlobsIsRejected(t *testing.T) {
 		"*.log *.vcf":       "*.vcf",
 		"*.log, *.vcf":      "*.vcf",
 		"*.log;*.vcf":       "*.vcf",
+		"/private|/tmp":     "/private",
+		"(data|tmp)/":       "{data,tmp}/",
+		"{data|tmp}/":       "{data,tmp}/",
+		"secret[|]tmp":      "",
 		"secret,tmp":        "tmp",
 		"private tmp":       "private",
 		"private,":          "private",
@@ -43,6 +47,35 @@ func TestExcludeThatJoinsSeveralGlobsIsRejected(t *testing.T) {
 			} else {
 				assert.ErrorContains(t, err, "its part '"+expectedPiece+"'", pattern)
 			}
+		}
+	}
+}
+
+func TestExcludeThatIsALiteralNameWithBracketsIsRejected(t *testing.T) {
+	keys := []string{"S1/a", "S2 [withdrawn]/a", "S2 w/a", "S3 {old}/a"}
+	for _, test := range []struct {
+		patterns     []string
+		expectedGlob string
+	}{
+		{[]string{"S2 [withdrawn]/"}, `S2 \[withdrawn\]/`},
+		{[]string{"*[withdrawn]/"}, `*\[withdrawn\]/`},
+		{[]string{"/S3 {old}"}, `/S3 \{old\}`},
+		{[]string{`S2 \[withdrawn\]/`}, ""},
+		{[]string{"S2 [withdrawn]/", `S2 \[withdrawn\]/`}, ""},
+		{[]string{"S[12]/"}, ""},
+	} {
+		selected := &hopcopyv1.Selection{}
+		for _, pattern := range test.patterns {
+			selected.Rules = append(selected.Rules, &hopcopyv1.FilterRule{Glob: pattern, Exclude: true})
+		}
+		matcher, err := Compile(selected)
+		require.NoError(t, err)
+		counter := NewMatchCounter(selected, matcher, "/data")
+		addKeys(counter, keys...)
+		if _, err := counter.CheckDestinationRules(); test.expectedGlob == "" {
+			assert.NoError(t, err, test.patterns)
+		} else {
+			assert.ErrorContains(t, err, test.expectedGlob, test.patterns)
 		}
 	}
 }
