@@ -43,5 +43,5 @@ cache and 4 cores of a loaded AMD EPYC, alternating:
 
 ## Not covered
 
-NFSv4, SMB and macOS ACLs, and the directories above the source's root. An earlier copy on a file system that ignores modes is not
+macOS ACLs ([NFSv4 and SMB](bug-452-share-acls.md) came later), and the directories above the source's root. An earlier copy on a file system that ignores modes is not
 reported while its source's mode needs no restriction.

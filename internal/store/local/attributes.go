@@ -50,14 +50,18 @@ func (s *Store) probeAttributes(probePath string) (attributeSetter, error) {
 	if err := probe.readStatus(&status); err != nil {
 		return setter, err
 	}
+	isProbeExposed := hasNamedReader(newPathACLReader(s.resolvePath(probePath)))
 	if status.Mode&0o7777 != probeMode {
 		s.ignoresModes.Store(true)
+		isProbeExposed = isProbeExposed || fs.FileMode(status.Mode)&readBits != 0
+		s.Warn(fmt.Sprintf("%q does not store permission bits: the copies have the file system's own", s.root))
+	}
+	if isProbeExposed {
 		root, err := os.Stat(s.root)
 		if err != nil {
 			return setter, err
 		}
-		setter.exposesFiles = fs.FileMode(status.Mode)&readBits != 0 && root.Mode()&searchBits != 0
-		s.Warn(fmt.Sprintf("%q does not store permission bits: the copies have the file system's own", s.root))
+		setter.exposesFiles = root.Mode()&searchBits != 0
 	}
 	if !time.Unix(status.Mtim.Unix()).Equal(probeTime) {
 		setter.isTimeIgnored = true

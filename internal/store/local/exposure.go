@@ -20,6 +20,7 @@ const (
 	readBits   fs.FileMode = 0o044
 	searchBits fs.FileMode = 0o011
 
+	accessACLName = "system.posix_acl_access"
 	// A POSIX ACL is a header and entries, each of a 16-bit tag, 16 permission bits and a 32-bit ID.
 	aclHeaderBytes, aclEntryBytes = 4, 8
 	aclOwnerTag                   = 1
@@ -28,8 +29,22 @@ const (
 var errExposed = errors.New("users who cannot read the source could read the copy; " +
 	"use a destination directory that admits only its owner")
 
-// An aclReader is getxattr for the access ACL of one file.
-type aclReader func(buffer []byte) (size int, err error)
+// An aclReader is getxattr for the ACLs of one file.
+type aclReader func(name string, buffer []byte) (size int, err error)
+
+func (readACL aclReader) readAll(name string) ([]byte, error) {
+	size, err := readACL(name, nil)
+	if err != nil || size == 0 {
+		return nil, err
+	}
+	acl := make([]byte, size)
+	size, err = readACL(name, acl)
+	return acl[:max(size, 0)], err
+}
+
+func isACLUnsupported(err error) bool {
+	return hasErrno(err, unix.ENOTSUP, unix.EOPNOTSUPP, unix.ENOSYS)
+}
 
 // restrictMode returns the permission bits for the copy of a file or directory. If it has an ACL, or if its group and
 // others differ in read or search permission, both get only the permissions that they and all ACL entries share.
@@ -50,19 +65,17 @@ func restrictMode(mode fs.FileMode, readACL aclReader) fs.FileMode {
 
 // readCommonACLBits returns the permissions that all entries but the owner's grant, and none after an error.
 func readCommonACLBits(readACL aclReader) (common fs.FileMode, hasACL bool) {
-	size, err := readACL(nil)
-	if hasErrno(err, errNoAttribute, unix.ENOTSUP, unix.EOPNOTSUPP, unix.ENOSYS) || err == nil && size == 0 {
+	acl, err := readACL.readAll(accessACLName)
+	switch {
+	case isACLUnsupported(err):
+		return readCommonShareBits(readACL), false
+	case hasErrno(err, errNoAttribute) || err == nil && len(acl) == 0:
 		return 0o7, false
-	}
-	acl := make([]byte, max(size, 0))
-	if err == nil {
-		size, err = readACL(acl)
-	}
-	if err != nil {
+	case err != nil:
 		return 0, true
 	}
 	common = 0o7
-	for offset := aclHeaderBytes; offset+aclEntryBytes <= size; offset += aclEntryBytes {
+	for offset := aclHeaderBytes; offset+aclEntryBytes <= len(acl); offset += aclEntryBytes {
 		if binary.LittleEndian.Uint16(acl[offset:]) != aclOwnerTag {
 			common &= fs.FileMode(binary.LittleEndian.Uint16(acl[offset+2:]))
 		}
@@ -105,6 +118,6 @@ func (w *Writer) validateWrite(source store.Object) error {
 	}
 	return &store.ObjectError{
 		Key: source.Key,
-		Err: fmt.Errorf("the file system stores no permission bits: %w", errExposed),
+		Err: fmt.Errorf("the file system stores no permission bits, or its files inherit an ACL: %w", errExposed),
 	}
 }

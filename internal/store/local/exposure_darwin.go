@@ -5,7 +5,7 @@ import "golang.org/x/sys/unix"
 const errNoAttribute = unix.ENOATTR
 
 // readNoACL stands for a system without POSIX ACLs.
-func readNoACL([]byte) (int, error) { return 0, errNoAttribute }
+func readNoACL(string, []byte) (int, error) { return 0, errNoAttribute }
 
 func newPathACLReader(string) aclReader { return readNoACL }
 

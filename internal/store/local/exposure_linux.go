@@ -6,24 +6,21 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	accessACLName  = "system.posix_acl_access"
-	errNoAttribute = unix.ENODATA
-)
+const errNoAttribute = unix.ENODATA
 
 // newPathACLReader follows symbolic links.
 func newPathACLReader(path string) aclReader {
-	return func(buffer []byte) (int, error) { return unix.Getxattr(path, accessACLName, buffer) }
+	return func(name string, buffer []byte) (int, error) { return unix.Getxattr(path, name, buffer) }
 }
 
 // newKeyACLReader is newPathACLReader for key, whose file is path. From Linux 6.13 on, a file without an ACL needs a
 // lookup of only its last name.
 func (t *directoryTree) newKeyACLReader(path confinedPath, key string) aclReader {
-	return func(buffer []byte) (int, error) {
-		if path.lacksACL() {
+	return func(name string, buffer []byte) (int, error) {
+		if name == accessACLName && path.lacksACL() {
 			return 0, errNoAttribute
 		}
-		return unix.Getxattr(t.root+"/"+key, accessACLName, buffer)
+		return unix.Getxattr(t.root+"/"+key, name, buffer)
 	}
 }
 
@@ -41,5 +38,5 @@ func (p confinedPath) lacksACL() bool {
 }
 
 func newDescriptorACLReader(fd int) aclReader {
-	return func(buffer []byte) (int, error) { return unix.Fgetxattr(fd, accessACLName, buffer) }
+	return func(name string, buffer []byte) (int, error) { return unix.Fgetxattr(fd, name, buffer) }
 }

@@ -19,14 +19,14 @@ func newTestACLReader(mode, owningGroup, namedUser fs.FileMode) aclReader {
 	for tag, bits := range map[uint64]fs.FileMode{1: mode >> 6, 2: namedUser, 4: owningGroup, 16: mode >> 3, 32: mode} {
 		acl = binary.LittleEndian.AppendUint64(acl, tag|uint64(bits&0o7)<<16)
 	}
-	return func(buffer []byte) (int, error) {
+	return func(_ string, buffer []byte) (int, error) {
 		copy(buffer, acl)
 		return len(acl), nil
 	}
 }
 
 func TestRestrictedModeGrantsExactlyTheAccessThatAllUsersHave(t *testing.T) {
-	readNoACL := func([]byte) (int, error) { return -1, errNoAttribute }
+	readNoACL := func(string, []byte) (int, error) { return -1, errNoAttribute }
 	for mode := fs.FileMode(0o400); mode <= 0o777; mode++ {
 		requireAccess := func(restricted, common fs.FileMode) {
 			if restricted&^mode != 0 || restricted&0o755 != mode&0o700|common&0o5*0o11 {
@@ -35,7 +35,7 @@ func TestRestrictedModeGrantsExactlyTheAccessThatAllUsersHave(t *testing.T) {
 			require.Equal(t, restricted, restrictMode(restricted, readNoACL))
 		}
 		requireAccess(restrictMode(mode, readNoACL), mode&(mode>>3))
-		requireAccess(restrictMode(mode, func([]byte) (int, error) { return -1, unix.EIO }), 0)
+		requireAccess(restrictMode(mode, func(string, []byte) (int, error) { return -1, unix.EIO }), 0)
 		for entries := range fs.FileMode(0o100) {
 			owningGroup, namedUser := entries>>3, entries&0o7
 			requireAccess(restrictMode(mode, newTestACLReader(mode, owningGroup, namedUser)),
