@@ -127,7 +127,7 @@ func (r *jobReport) printReport(jobID, destination, format string) error {
 		}
 		r.objects = report.AddProviderChecksums(r.objects, stores)
 	}
-	if len(indexes) < len(r.job.GetSpec().GetDestinations()) {
+	if destination != "" {
 		r.objects = report.HideOtherCauses(r.objects, r.job, indexes)
 		r.job = report.HideOtherDestinations(r.job, indexes)
 	}

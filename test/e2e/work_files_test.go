@@ -34,12 +34,13 @@ func TestNoSelectionOrLinkReadsTheWorkFiles(t *testing.T) {
 
 	for _, flags := range [][]string{
 		{"--include", "*.segment"},
-		{"--files-from", f.writeList(limitRecords[len(limitRecords)-1][len(f.source)+1:] + "\n")},
-		{"--copy-links", "--exclude", "/work/"},
+		{"--files-from", f.writeList("a.segment\n" + limitRecords[len(limitRecords)-1][len(f.source)+1:] + "\n")},
 	} {
-		require.Contains(t, f.runCopy(1, append(flags, "--max-cost", "1")...).Reason, "work store", flags)
+		require.EqualValues(t, 1, f.runCopy(0, append(flags, "--max-cost", "1")...).ObjectsTotal, flags)
 		f.requirePublishedFiles("a.segment")
 	}
+	require.Contains(t, f.runCopy(1, "--copy-links", "--exclude", "/work/", "--max-cost", "1").Reason, "work store")
+	f.requirePublishedFiles("a.segment")
 }
 
 // Only the CLI resolves links, so this test calls the API.

@@ -11,6 +11,7 @@ import (
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
+	"github.com/hopcopy/hopcopy/internal/job/selection"
 )
 
 // hiddenCause replaces the cause of a failure that names an unreported destination.
@@ -24,12 +25,17 @@ func HideOtherDestinations(job *hopcopyv1.Job, reportedIndexes []int) *hopcopyv1
 	shown := &hopcopyv1.Job{
 		Id: job.GetId(), State: job.GetState(), SubmitTime: job.GetSubmitTime(), ElapsedSeconds: job.GetElapsedSeconds(),
 		IsArchived: job.GetIsArchived(), Pass: job.GetPass(),
-		Spec: &hopcopyv1.JobSpec{Source: spec.GetSource(), DryRun: spec.GetDryRun(), Selection: spec.GetSelection()},
+		Spec: &hopcopyv1.JobSpec{
+			Source: redactLocation(
+				spec.GetSource(),
+			),
+			DryRun:    spec.GetDryRun(),
+			Selection: redactSelection(spec, reportedIndexes),
+		},
 	}
 	shares := job.DivideCost(job.GetSpentNanodollars())
 	for _, index := range reportedIndexes {
-		spec.Destinations[index].Rules = nil
-		shown.Spec.Destinations = append(shown.Spec.Destinations, spec.Destinations[index])
+		shown.Spec.Destinations = append(shown.Spec.Destinations, redactLocation(spec.Destinations[index]))
 		shown.SpentNanodollars += shares[index]
 		if index < len(job.DirectUsdPerGb) {
 			shown.DirectUsdPerGb = append(shown.DirectUsdPerGb, job.DirectUsdPerGb[index])
@@ -56,6 +62,29 @@ func HideOtherDestinations(job *hopcopyv1.Job, reportedIndexes []int) *hopcopyv1
 		shown.Reason = "no object failed at this destination; the job's full report has the cause"
 	}
 	return shown
+}
+
+func redactLocation(location *hopcopyv1.Location) *hopcopyv1.Location {
+	return &hopcopyv1.Location{
+		Region:    location.GetRegion(),
+		Url:       location.GetUrl(),
+		ObjectKey: location.GetObjectKey(),
+		Partner:   location.GetPartner(),
+	}
+}
+
+// redactSelection keeps the options that explain the counts, and the directories that a reported destination may get.
+func redactSelection(spec *hopcopyv1.JobSpec, reportedIndexes []int) *hopcopyv1.Selection {
+	selected := spec.GetSelection()
+	var directories []string
+	for _, index := range reportedIndexes {
+		directories = append(directories, selection.FindIncludedDirectories(spec, index)...)
+	}
+	slices.Sort(directories)
+	return &hopcopyv1.Selection{
+		Directories: slices.Compact(directories), Existing: selected.GetExisting(), RestoreTier: selected.GetRestoreTier(),
+		DeleteRemoved: selected.GetDeleteRemoved(), DeleteExcluded: selected.GetDeleteExcluded(),
+	}
 }
 
 // failedObjectsPattern matches the reason of a job that has processed its whole listing, has passed the final check

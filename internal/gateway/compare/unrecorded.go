@@ -52,7 +52,9 @@ func (b *pageBuilder) seeksUnrecorded(ctx context.Context) (bool, error) {
 // addUnrecorded names object in the page if it may be a copy from the job's source without a receipt from there.
 func (b *pageBuilder) addUnrecorded(ctx context.Context, object *store.Object) error {
 	stored := &b.current.Receipt
-	if stored.Key == object.Key && b.policy.HasOwnReceipt(stored) || isTransientKey(object.Key) {
+	// A nested metadata directory without receipts belongs to a job for that subdirectory.
+	if stored.Key == object.Key && b.policy.HasOwnReceipt(stored) ||
+		strings.Contains(object.Key, "/"+store.MetadataDirectory+"/") {
 		return nil
 	}
 	seeks, err := b.seeksUnrecorded(ctx)

@@ -113,8 +113,16 @@ func ValidateFilter(rules []*hopcopyv1.FilterRule) error {
 // FindDestinationRange returns the job's directories without those that the filter of a destination excludes, whose
 // names its partner must not see. A job that deletes the excluded copies needs those too. spec is valid.
 func FindDestinationRange(spec *hopcopyv1.JobSpec, destinationIndex int) Directories {
+	if spec.GetSelection().GetDeleteExcluded() {
+		return GetDirectories(spec.GetSelection())
+	}
+	return FindIncludedDirectories(spec, destinationIndex)
+}
+
+// FindIncludedDirectories returns the job's directories without those that the filter of a destination excludes.
+func FindIncludedDirectories(spec *hopcopyv1.JobSpec, destinationIndex int) Directories {
 	directories := GetDirectories(spec.GetSelection())
-	if directories.IsWholeRoot() || spec.GetSelection().GetDeleteExcluded() {
+	if directories.IsWholeRoot() {
 		return directories
 	}
 	matcher, err := CompileDestination(spec.GetDestinations()[destinationIndex])

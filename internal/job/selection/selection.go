@@ -5,11 +5,13 @@ package selection
 import (
 	"errors"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/job/selection/keylist"
+	"github.com/hopcopy/hopcopy/internal/store"
 )
 
 // Matcher holds the compiled globs of a selection. It is safe for concurrent use.
@@ -18,6 +20,8 @@ type Matcher struct {
 	index       *literalIndex
 	publishLast []glob
 	directories Directories
+	// omitsNestedRecords is set if the rules or a file list can omit a key, which the records of a nested copy would name.
+	omitsNestedRecords bool
 	// The sets are nil only in the zero Matcher, which includes all keys.
 	includedPrefixes, listedPrefixes prefixSet
 }
@@ -37,6 +41,8 @@ func Compile(selection *hopcopyv1.Selection) (*Matcher, error) {
 		}
 		matcher.rules = append(matcher.rules, rule{compiled, filter.GetExclude()})
 	}
+	matcher.omitsNestedRecords = selection.GetFileList() != nil ||
+		len(matcher.rules) > 0 && (matcher.rules[0].excludes || !matcher.rules[0].isCatchAll())
 	matcher.index = newLiteralIndex(matcher.rules)
 	for _, pattern := range selection.GetPublishLast() {
 		compiled, err := compileGlob(pattern, FormatPublishLast(pattern), true)
@@ -60,10 +66,15 @@ func (m *Matcher) IsIncluded(key string, isSubtree bool) bool {
 	return isIncluded
 }
 
-// IsExcludedByRule reports whether the first rule that matches key is an exclude rule.
+// IsExcludedByRule reports whether the first rule that matches key is an exclude rule, or key is an omitted record of a
+// nested copy.
 func (m *Matcher) IsExcludedByRule(key string) bool {
 	ruleIndex, isIncluded := m.applyRules(key, false, m.index.listCandidates(key))
-	return ruleIndex >= 0 && !isIncluded
+	return ruleIndex >= 0 && !isIncluded || m.isOmittedRecord(key) && m.directories.ContainsKey(key)
+}
+
+func (m *Matcher) isOmittedRecord(key string) bool {
+	return m.omitsNestedRecords && strings.Contains(key, "/"+store.MetadataDirectory+"/")
 }
 
 // applyRules is IsIncluded that also returns the index of the rule that applies, or -1.
@@ -81,8 +92,13 @@ func (m *Matcher) applyRules(key string, isSubtree bool, candidates []int) (rule
 			return index, true
 		}
 	}
-	if ruleIndex < len(m.rules) {
-		return ruleIndex, !m.rules[ruleIndex].excludes
+	switch isMatched := ruleIndex < len(m.rules); {
+	case isMatched && m.rules[ruleIndex].excludes:
+		return ruleIndex, false
+	case !isSubtree && m.isOmittedRecord(key):
+		return -1, false
+	case isMatched:
+		return ruleIndex, true
 	}
 	return -1, len(m.rules) == 0 || m.rules[len(m.rules)-1].excludes
 }

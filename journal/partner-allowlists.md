@@ -1,0 +1,25 @@
+# What reaches a partner besides data passes an allowlist
+
+## Problem
+
+Two paths named what to remove, and passed on everything else: the copy of a nested `.hopcopy/` ([486](bug-486-nested-metadata-passes-filters.md)),
+and a partner's report ([487](bug-487-partner-report-discloses.md)). Each new file or field therefore leaked by default.
+
+## A nested `.hopcopy/`
+
+| Option | Assessment |
+|---|---|
+| Add the restored copies and `displaced/` to the list of omitted names | The next new file leaks again, and receipts still name excluded keys |
+| Never copy it | Simplest, but a copy of a tree of deliveries could no longer be verified against their own receipts, which the manual promises |
+| Filter the receipts while copying | The copy would differ from its source, and the marker's digest would no longer match |
+| Omit the records only if a key below them is really excluded | The listing meets `.hopcopy/` before most of those keys, and receipts also name keys that the source has dropped |
+| Copy only the lasting records, and only where no rule or file list applies | Chosen |
+
+The second condition is in the matcher, not in the listing. So the records count as *excluded* everywhere, and a withdrawal deletes those that an earlier job delivered.
+It applies to keys and not to subtrees, because the listing must still reach the directory to see that the source is a copy.
+
+The work store inside a source was refused if a glob selected its files. They are now never copied, so only a symbolic link into them is still refused.
+
+## A report
+
+`--destination` always redacts. The locations and the selection are built field by field, as the job already was.
