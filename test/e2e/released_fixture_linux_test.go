@@ -42,7 +42,7 @@ type releasedFixture struct {
 // releasedBucketAddress is that of the S3 server with which the fixtures were generated.
 const releasedBucketAddress = "127.0.0.1:17070"
 
-var allReleases = []string{"c4617ce", "36b45491", "b480bf6a"}
+var allReleases = []string{"c4617ce", "36b45491", "b480bf6a", "6294ea30"}
 
 // runForEachRelease runs runTest on each archive of testdata/released/generate.
 func runForEachRelease(t *testing.T, runTest func(*testing.T, releasedFixture)) {

@@ -125,7 +125,7 @@ func TestReleasedSegmentsNeedIntentsAndFindTheirStagedParts(t *testing.T) {
 		}
 		expectedCounts := map[string]map[string]int{
 			"c4617ce": {"large": 88, "z-large": 384}, "36b45491": {"large": 92},
-			"b480bf6a": {"large": 91},
+			"b480bf6a": {"large": 91}, "6294ea30": {"large": 48},
 		}
 		require.Equal(t, expectedCounts[f.commit], partCounts)
 	})
@@ -145,7 +145,7 @@ func TestReleasedIntentCoversAReplacedObjectWithoutAReceipt(t *testing.T) {
 		switch f.commit {
 		case "c4617ce": // It had not replaced m-failed yet.
 			expected = expected[1:]
-		case "b480bf6a": // The files' extended attribute also names their content.
+		case "b480bf6a", "6294ea30": // The files' extended attribute also names their content.
 			require.Empty(t, harness.RequireDocument[verification](f, 1, "verify", f.destinations[0]).Problems)
 			for _, problem := range expected {
 				require.NoError(t, unix.Removexattr(filepath.Join(f.destinations[0], problem.Key), "user.hopcopy"))

@@ -161,7 +161,8 @@ func (f releasedFixture) readNewestFlags(directory, key string) (flags receipt.F
 }
 
 func TestReleasedCopyBackReceiptsPermitNoDeletion(t *testing.T) {
-	runOnReleasedOutcomes(t, allReleases, func(t *testing.T, f releasedFixture) {
+	// Later releases copy back only with --existing replace, and mark no such receipt.
+	runOnReleasedOutcomes(t, []string{"c4617ce", "36b45491", "b480bf6a"}, func(t *testing.T, f releasedFixture) {
 		for _, root := range releasedStores {
 			if f.commit != "c4617ce" {
 				require.NotZero(t, f.readNewestFlags(root.directory+"origin", "restored")&8)
