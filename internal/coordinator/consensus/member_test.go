@@ -15,6 +15,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"syscall"
@@ -28,6 +29,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 
+	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/coordinator/consensus"
 	"github.com/hopcopy/hopcopy/internal/coordinator/consensus/replicated"
 	"github.com/hopcopy/hopcopy/internal/pki"
@@ -151,8 +153,15 @@ func runCounterMember(encodedConfig string) error {
 	return member.Run(context.Background(), service.Lead)
 }
 
-// faultFile in a member's directory makes its service unable to serve.
-const faultFile = "fault"
+const (
+	// faultFile in a member's directory makes its service unable to serve.
+	faultFile = "fault"
+	// With slowProbeFile, a probe takes slowProbeDuration and then creates probedFile.
+	slowProbeFile, probedFile = "slow-probe", "probed"
+	slowProbeDuration         = 2 * time.Second
+	// With stalledProbeFile, a probe never returns.
+	stalledProbeFile = "stalled-probe"
+)
 
 type counterService struct {
 	directory string
@@ -166,15 +175,30 @@ func (s *counterService) Lead(ctx context.Context, term replicated.Term) error {
 	return nil
 }
 
-func (s *counterService) IsServing() bool { return s.ProbeDependencies(context.Background()) == nil }
+func (s *counterService) hasFile(name string) bool {
+	_, err := os.Stat(filepath.Join(s.directory, name))
+	return err == nil
+}
+
+func (s *counterService) IsServing() bool {
+	return !slices.ContainsFunc([]string{faultFile, slowProbeFile, stalledProbeFile}, s.hasFile)
+}
 
 func (s *counterService) ListCallingGateways() ([]string, bool) { return nil, false }
 
 func (s *counterService) CheckSuccessor([]string) bool { return true }
 
-func (s *counterService) ProbeDependencies(context.Context) error {
-	if _, err := os.Stat(filepath.Join(s.directory, faultFile)); err == nil {
+func (s *counterService) ProbeDependencies(ctx context.Context) error {
+	switch {
+	case s.hasFile(faultFile):
 		return errors.New("injected fault")
+	case s.hasFile(stalledProbeFile):
+		select {} // As a system call on a dead mount.
+	case s.hasFile(slowProbeFile):
+		if err := concurrent.Sleep(ctx, slowProbeDuration); err != nil {
+			return err
+		}
+		return os.WriteFile(filepath.Join(s.directory, probedFile), nil, 0o600)
 	}
 	return nil
 }
@@ -409,6 +433,31 @@ func TestLeadershipMovesToTheOnlyMemberThatCanServe(t *testing.T) {
 		require.NoError(t, os.WriteFile(filepath.Join(group.getDirectory(index), faultFile), nil, 0o600))
 	}
 	group.incrementOnLeader(healthy)
+}
+
+func TestLeaderWaitsForItsSlowProbe(t *testing.T) {
+	group := startGroup(t, 3, childConfig{Bootstrap: true})
+	group.waitForLeaderAndFollowers()
+	group.createFile(slowProbeFile, 0, 1, 2)
+	require.Eventually(t, func() bool {
+		paths, _ := filepath.Glob(filepath.Join(group.root, "*", probedFile))
+		return len(paths) > 0
+	}, time.Minute, 50*time.Millisecond)
+}
+
+func TestLeadershipMovesToAMemberWhoseProbeIsSlow(t *testing.T) {
+	group := startGroup(t, 3, childConfig{Bootstrap: true})
+	leader, first, second := group.waitForLeaderAndFollowers()
+	group.createFile(slowProbeFile, first, second)
+	group.createFile(faultFile, leader)
+	group.incrementOnLeader(first, second)
+}
+
+func TestLeadershipLeavesAMemberWhoseProbeNeverReturns(t *testing.T) {
+	group := startGroup(t, 3, childConfig{Bootstrap: true})
+	leader, first, second := group.waitForLeaderAndFollowers()
+	group.createFile(stalledProbeFile, leader)
+	group.incrementOnLeader(first, second)
 }
 
 func TestMemberOfAGroupDoesNotStartAlone(t *testing.T) {

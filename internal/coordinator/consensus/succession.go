@@ -13,13 +13,21 @@ import (
 
 const (
 	healthPollInterval = 500 * time.Millisecond
-	// probeTimeout is below peerCallTimeout, so that a peer's probe ends before its caller gives up.
-	probeTimeout = time.Second
+	probeTimeout       = time.Minute
+	// peerProbeTimeout lets a leader with an error try both peers and itself within probeTimeout.
+	peerProbeTimeout = probeTimeout / 3
+	// A leader whose probe has had no answer for minProbeStall yields only to a peer whose probe is faster by
+	// stallRatio, so that a store that is slow for all members moves no leadership.
+	minProbeStall = 5 * time.Second
+	stallRatio    = 10
 	// attachmentTimeout is how long the gateways have to find a new leader, before it yields to a peer that they reach.
 	attachmentTimeout = 10 * time.Second
 )
 
-var errUnreachableLeader = errors.New("a gateway reaches the successor, but not this coordinator")
+var (
+	errUnreachableLeader = errors.New("a gateway reaches the successor, but not this coordinator")
+	errProbeStalled      = errors.New("the work store answers the successor, but not this coordinator")
+)
 
 // HealthChecker reports whether a member can serve. Raft elects a member for its log alone.
 type HealthChecker interface {
@@ -35,10 +43,9 @@ type HealthChecker interface {
 	CheckSuccessor(callingIDs []string) bool
 }
 
-// probeService bounds ProbeDependencies, which may block in a system call. Concurrent callers share one probe.
+// probeService returns when ctx ends, although ProbeDependencies may block in a system call. Concurrent callers share
+// one probe.
 func (m *Member) probeService(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
 	select {
 	case result := <-m.probes.DoChan("", func() (any, error) { return nil, m.config.Health.ProbeDependencies(ctx) }):
 		return result.Err
@@ -47,18 +54,46 @@ func (m *Member) probeService(ctx context.Context) error {
 	}
 }
 
+// canServe reports whether the probe of a peer succeeds within timeout.
+func (p Peers) canServe(ctx context.Context, id string, timeout time.Duration) bool {
+	_, err := p.newClientWithTimeout(id, timeout).ProbeService(ctx, connect.NewRequest(&emptypb.Empty{}))
+	return err == nil
+}
+
 // transferLeadershipOnFaults runs until ctx ends. A leader that cannot serve stays the leader unless a peer can,
 // so that a fault of all members is reported by one of them.
 func (m *Member) transferLeadershipOnFaults(ctx context.Context, replica *replica) error {
 	for concurrent.Sleep(ctx, healthPollInterval) == nil {
-		if !replica.isLeader() || m.config.Health.IsServing() {
-			continue
-		}
-		if cause := m.probeService(ctx); cause != nil {
-			m.transferLeadership(ctx, replica, cause, func(string) bool { return true })
+		if replica.isLeader() && !m.config.Health.IsServing() {
+			m.transferUnlessProbePasses(ctx, replica)
 		}
 	}
 	return ctx.Err()
+}
+
+func (m *Member) transferUnlessProbePasses(ctx context.Context, replica *replica) {
+	probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	startTime := time.Now()
+	result := make(chan error, 1)
+	go func() { result <- m.probeService(probeContext) }()
+	for replica.isLeader() {
+		select {
+		case cause := <-result:
+			if cause == nil || errors.Is(cause, context.DeadlineExceeded) && probeContext.Err() != nil {
+				return
+			}
+			m.transferLeadership(ctx, replica, cause, func(id string) bool {
+				// An outage of all members may have ended while the peer probed.
+				return m.config.Peers.canServe(ctx, id, peerProbeTimeout) && m.probeService(probeContext) != nil
+			})
+			return
+		case <-time.After(minProbeStall):
+			m.transferLeadership(ctx, replica, errProbeStalled, func(id string) bool {
+				return m.config.Peers.canServe(ctx, id, time.Since(startTime)/stallRatio) && len(result) == 0
+			})
+		}
+	}
 }
 
 func (m *Member) transferLeadership(
@@ -70,10 +105,6 @@ func (m *Member) transferLeadership(
 	server := replica.etcd.Server
 	for _, member := range server.Cluster().Members() {
 		if _, isPeer := m.config.Peers[member.Name]; !isPeer || member.IsLearner || !isEligible(member.Name) {
-			continue
-		}
-		if _, err := m.config.Peers.newClient(member.Name).
-			ProbeService(ctx, connect.NewRequest(&emptypb.Empty{})); err != nil {
 			continue
 		}
 		transferContext, cancel := context.WithTimeout(ctx, replica.getElectionTimeout())
@@ -104,7 +135,8 @@ func (m *Member) monitorPeers(ctx context.Context, replica *replica, term *etcdT
 		health := m.config.Health
 		if time.Since(termStart) >= attachmentTimeout && health != nil {
 			m.transferLeadership(ctx, replica, errUnreachableLeader, func(id string) bool {
-				return statuses[id].GetHasStrandedGateway() && health.CheckSuccessor(statuses[id].GetCallingGatewayIds())
+				return statuses[id].GetHasStrandedGateway() && health.CheckSuccessor(statuses[id].GetCallingGatewayIds()) &&
+					m.config.Peers.canServe(ctx, id, peerCallTimeout)
 			})
 		}
 	}
