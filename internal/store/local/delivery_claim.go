@@ -328,7 +328,9 @@ func (s *Store) settleDirectory(directory confinedPath) error {
 	}
 	defer unix.Close(fd)
 	recordPath := confinedPath{fd, claimRecordName}
-	if err := recordPath.readStatus(&unix.Stat_t{}); err != nil {
+	var status unix.Stat_t
+	// store.PublicationDirectory, which DeleteMetadata moves to a staging directory, has a subdirectory of that name.
+	if err := recordPath.readStatus(&status); err != nil || status.Mode&unix.S_IFMT != unix.S_IFREG {
 		return ignoreMissing(err)
 	}
 	return s.settleBatch(recordPath)

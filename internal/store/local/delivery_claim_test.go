@@ -216,3 +216,17 @@ func TestDeletedObjectIsNotCountedAsConsumed(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, store.VersionConsumed, version, "the consumer, not the deletion, has removed it")
 }
+
+func TestFenceRemovesTheClaimsThatACrashedWriterWasDeleting(t *testing.T) {
+	s := openDeliveringStore(t, t.TempDir())
+	writer := storetest.OpenWriter(t, s, "gateway")
+	_, err := deliverObject(writer, false, "")
+	require.NoError(t, err)
+	// The writer stops after the first step of DeleteMetadata.
+	claimsPath := s.resolvePath(metadataPrefix + store.PublicationDirectory)
+	require.NoError(t, os.Rename(claimsPath, writer.(*Writer).generateStagingPath()))
+
+	require.NoError(t, s.FenceWriter(t.Context(), storetest.JobID, "gateway"))
+	require.NoError(t, s.FinishJob(t.Context(), storetest.JobID))
+	require.Empty(t, listFiles(t, s.resolvePath(stagingPrefix)))
+}
