@@ -25,6 +25,8 @@ const (
 	slotPrefix = "slot-"
 	// keyRecordName is the file that starts with the key of the only slot in its directory, and a NUL byte.
 	keyRecordName = "key"
+	// replacementName is a link to the file that a fence publishes if the slot's key is absent.
+	replacementName = "replacement"
 	// emptyFileName is the placeholder of all deletions in one directory.
 	emptyFileName = "empty"
 	// keyFileSuffix ends the name of the file that holds the key of a preserved file.
@@ -143,15 +145,28 @@ func (d displacement) replaceFile(staged confinedPath) error {
 		if !isRenameModeUnsupported(err) {
 			return err
 		}
-		// The key is absent between these two steps, and the link replaces nothing that appears there.
-		if err = d.displaceFile(s, renameReplace); err == nil {
-			err = staged.linkTo(d.published)
+		if d.writer.store.DeliversOnce { // A fence cannot tell an unpublished replacement from a consumed one.
+			return d.replaceInTwoSteps(s, staged)
 		}
-		if hasErrno(err, unix.EEXIST) {
-			return cmp.Or(s.removeFile(), store.ErrChanged)
+		replacement := confinedPath{s.parentFD, replacementName}
+		if err := staged.linkTo(replacement); err != nil {
+			return err
 		}
-		return err
+		err = d.replaceInTwoSteps(s, staged)
+		return cmp.Or(err, ignoreMissing(replacement.removeFile()))
 	})
+}
+
+// replaceInTwoSteps leaves the key absent between its steps, and replaces nothing that appears there.
+func (d displacement) replaceInTwoSteps(s slot, staged confinedPath) error {
+	err := d.displaceFile(s, renameReplace)
+	if err == nil {
+		err = staged.linkTo(d.published)
+	}
+	if hasErrno(err, unix.EEXIST) {
+		return cmp.Or(s.removeFile(), store.ErrChanged)
+	}
+	return err
 }
 
 // deleteFile returns store.ErrChanged if the key has another file, or none.
@@ -264,8 +279,8 @@ func (s *Store) preserveFile(slot slot) error {
 
 // removeStaged removes a writer's file or directory, after it has settled the batches and slots in it.
 func (s *Store) removeStaged(path confinedPath) error {
-	if path.name == keyRecordName {
-		return removeUnusedKeyRecord(path.parentFD)
+	if path.name == keyRecordName || path.name == replacementName {
+		return removeUnusedSlotFiles(path.parentFD)
 	}
 	slot, isSlot := readSlot(path)
 	if !isSlot {
@@ -281,21 +296,34 @@ func (s *Store) removeStaged(path confinedPath) error {
 	}
 	isCompared, err := s.hasComparedFile(slot)
 	if isCompared {
-		err = slot.removeFile()
+		if err = s.completeReplacement(slot); err == nil {
+			err = slot.removeFile()
+		}
 	} else if err == nil {
 		err = s.restoreFile(slot)
 	}
 	if err == nil {
-		err = removeUnusedKeyRecord(slot.parentFD)
+		err = removeUnusedSlotFiles(slot.parentFD)
 	}
 	return ignoreMissing(err)
 }
 
-func removeUnusedKeyRecord(directoryFD int) error {
+// completeReplacement publishes the replacement of the slot's file, if there is one and the key is absent.
+func (s *Store) completeReplacement(slot slot) error {
+	slot.name = replacementName
+	if fingerprint, err := s.readFingerprint(slot.confinedPath); fingerprint != slot.placeholder {
+		return ignoreMissing(err)
+	}
+	return ignoreMissing(s.moveToKey(slot))
+}
+
+// removeUnusedSlotFiles removes the key record and the replacement from a directory that has no slot.
+func removeUnusedSlotFiles(directoryFD int) error {
 	isUsed := false
 	err := scanDirectory(directoryFD, func(name string) { isUsed = isUsed || strings.HasPrefix(name, slotPrefix) })
-	if err == nil && !isUsed {
-		err = confinedPath{directoryFD, keyRecordName}.removeFile()
+	if err != nil || isUsed {
+		return ignoreMissing(err)
 	}
-	return ignoreMissing(err)
+	return cmp.Or(ignoreMissing(confinedPath{directoryFD, replacementName}.removeFile()),
+		ignoreMissing(confinedPath{directoryFD, keyRecordName}.removeFile()))
 }

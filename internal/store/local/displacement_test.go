@@ -332,3 +332,21 @@ func TestFileThatIsOpenForWritingKeepsItsModeAndTime(t *testing.T) {
 	require.ErrorIs(t, results[0].Err, store.ErrChanged)
 	require.Equal(t, time.Unix(1e9, 0), statTestKey(t, f.store, displacedKey).ModTime)
 }
+
+// The writer stops for good at the step of the fence, as in a crash.
+func TestFenceLeavesAReplacedKeyWithOneOfItsVersions(t *testing.T) {
+	for _, hasRenameModes := range []bool{true, false} {
+		for fenceStepIndex, expected := range []string{"copy", "new"} {
+			f := newDisplacementFixture(t, hasRenameModes)
+			f.onStep = func(stepIndex int) {
+				if stepIndex == fenceStepIndex {
+					assert.NoError(t, f.fencer.FinishJob(context.Background(), storetest.JobID))
+					assert.Equal(t, map[string]string{f.store.resolvePath(displacedKey): expected}, f.readDataFiles(t),
+						"hasRenameModes=%t", hasRenameModes)
+					assert.Empty(t, listFiles(t, f.store.resolvePath(stagingPrefix)))
+				}
+			}
+			require.ErrorIs(t, displacingCalls["PutObjects"](t, f.store, f.writer, f.version), store.ErrFenced)
+		}
+	}
+}
