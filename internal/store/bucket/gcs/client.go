@@ -194,7 +194,34 @@ func (c *client) ReadMD5(ctx context.Context, object store.Object) (bucket.Provi
 }
 
 // GetObject uses the XML API, because a download through the JSON API needs a second request for the user metadata.
+// The service may cache a public object, so a cacheable response to a request without a version is only used to choose
+// a download by generation.
 func (c *client) GetObject(ctx context.Context, request bucket.GetRequest, consume func(bucket.Download) error) error {
+	isCacheable := false
+	err := c.downloadObject(ctx, request, "", func(download bucket.Download) error {
+		isCacheable = request.Version == "" && strings.Contains(download.Header.Get("Cache-Control"), "public")
+		if isCacheable {
+			return nil
+		}
+		return consume(download)
+	})
+	if err != nil || !isCacheable {
+		return err
+	}
+	current, err := c.StatObject(ctx, request.Name)
+	if err != nil {
+		return err
+	}
+	err = c.downloadObject(ctx, request, "?generation="+bucket.ExtractTag(current.Version), consume)
+	if errors.Is(err, store.ErrNotFound) {
+		return fmt.Errorf("%w: %q has changed between its lookup and its download", store.ErrOutage, request.Name)
+	}
+	return err
+}
+
+func (c *client) downloadObject(
+	ctx context.Context, request bucket.GetRequest, query string, consume func(bucket.Download) error,
+) error {
 	// Without Accept-Encoding, the server decompresses an object that is stored with Content-Encoding: gzip.
 	header := http.Header{"Accept-Encoding": {"gzip"}}
 	if request.IsPartial {
@@ -205,7 +232,7 @@ func (c *client) GetObject(ctx context.Context, request bucket.GetRequest, consu
 	}
 	return c.requester.RunRequest(ctx, request.DescribeRead(), func(ctx context.Context) error {
 		httpRequest, err := http.NewRequestWithContext(ctx, http.MethodGet,
-			c.endpoint+"/"+c.bucketName+"/"+url.PathEscape(request.Name), nil)
+			c.endpoint+"/"+c.bucketName+"/"+url.PathEscape(request.Name)+query, nil)
 		if err != nil {
 			return err
 		}
@@ -240,12 +267,16 @@ func describeDownload(response *http.Response) bucket.Download {
 
 func (c *client) convertTarget(target bucket.Target) *storage.Object {
 	attributes := target.Attributes
+	cacheControl := attributes[bucket.CacheControl]
+	if !target.IsData {
+		cacheControl = "no-store" // By default, the service caches a public object for an hour.
+	}
 	return &storage.Object{
 		Name: target.Name, Metadata: bucket.ExtractUserMetadata(attributes),
 		ContentType:     cmp.Or(attributes[bucket.ContentType], "application/octet-stream"),
 		ContentEncoding: attributes[bucket.ContentEncoding],
 		ContentLanguage: attributes[bucket.ContentLanguage], ContentDisposition: attributes[bucket.ContentDisposition],
-		CacheControl: attributes[bucket.CacheControl], StorageClass: c.requester.GetSettings(target).StorageClass,
+		CacheControl: cacheControl, StorageClass: c.requester.GetSettings(target).StorageClass,
 	}
 }
 
