@@ -66,7 +66,7 @@ func (w *writer) PutPart(ctx context.Context, upload store.Upload, part store.Pa
 	}
 	label := PartLabel{Index: int(part.Offset / upload.PartSize), Digest: part.Digest}
 	return w.writePart(ctx, upload, body, func(ctx context.Context, shared Upload) error {
-		return w.root.client.PutPart(withRevocationLog(ctx, w.revocations), shared, label, content)
+		return w.root.client.PutPart(withFence(ctx, w.fence), shared, label, content)
 	})
 }
 

@@ -41,33 +41,11 @@ func (l revocationLog) formatName(key string, version store.Version) string {
 
 // changeVersion is Client.ChangeVersion with a record.
 func (l revocationLog) changeVersion(ctx context.Context, object store.Object) (store.Version, error) {
-	return l.recordChange(ctx, object, l.metadata.root.client.ChangeVersion)
-}
-
-type revocationLogKey struct{}
-
-func withRevocationLog(ctx context.Context, log revocationLog) context.Context {
-	return context.WithValue(ctx, revocationLogKey{}, log)
-}
-
-// RecordVersionChange runs change, which has the contract of Client.ChangeVersion, within Client.PutPart or
-// Client.PutOnlyPart. The record keeps the object replaceable for a publication that expects object.Version.
-func RecordVersionChange(
-	ctx context.Context, object store.Object, change func(context.Context, store.Object) (store.Version, error),
-) (store.Version, error) {
-	if log, isDataKey := ctx.Value(revocationLogKey{}).(revocationLog); isDataKey {
-		return log.recordChange(ctx, object, change)
-	}
-	return change(ctx, object)
-}
-
-func (l revocationLog) recordChange(ctx context.Context, object store.Object, change versionChanger,
-) (store.Version, error) {
 	name := l.formatName(l.metadata.root.convertObject(object).Key, object.Version)
 	if err := l.metadata.WriteMetadata(ctx, name+startedSuffix, nil); err != nil {
 		return "", err
 	}
-	version, err := change(ctx, object)
+	version, err := l.metadata.root.client.ChangeVersion(ctx, object)
 	if err != nil {
 		return "", err
 	}

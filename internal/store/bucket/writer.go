@@ -247,7 +247,7 @@ func (w *writer) writeGroup(ctx context.Context, pending []*publication) error {
 		return err
 	}
 	// The parts precede the check, so a later fence finds them.
-	if err := w.staging.stageContent(withRevocationLog(ctx, w.revocations), pending); err != nil {
+	if err := w.staging.stageContent(withFence(ctx, w.fence), pending); err != nil {
 		return w.staging.discardUnpublished(ctx, batch, pending, err)
 	}
 	fenceErr := w.fence.checkOpen(ctx)

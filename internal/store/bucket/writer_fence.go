@@ -53,3 +53,17 @@ func (f *writerFence) refreshCheck(ctx context.Context) error {
 	}
 	return nil
 }
+
+type fenceKey struct{}
+
+func withFence(ctx context.Context, fence *writerFence) context.Context {
+	return context.WithValue(ctx, fenceKey{}, fence)
+}
+
+// CheckFence returns store.ErrFenced within Client.PutPart or Client.PutOnlyPart of a data key if the writer is fenced.
+func CheckFence(ctx context.Context) error {
+	if fence, isDataKey := ctx.Value(fenceKey{}).(*writerFence); isDataKey {
+		return fence.checkOpen(ctx)
+	}
+	return nil
+}
