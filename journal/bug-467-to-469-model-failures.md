@@ -9,4 +9,4 @@ Seeds 1400001 to 1410000 ran on `d707a491`. The 3,000 before them had passed, so
 | 468 | 1402085, 1406085 | A job with `--archived restore` and `--publish-last` never ends | Not traced. It waits for one restore, continues after 2 s, lists, and waits again, for about $0.0005 a round. Two shorter histories with an archived sentinel passed |
 | 469 | 1405625 | With `--delete-excluded` and `--publish-last`, a copy of a sentinel has no row, where the model expects `kept` or `deleted` | Not traced; the model may be wrong |
 
-For 467, the likely fix is that a pass with deferred keys keeps an earlier job's flag.
+467 was [fixed later](bug-467-omitted-key-loses-its-claim.md).

@@ -38,6 +38,9 @@ func reportSecondPass(t *testing.T, selected *hopcopyv1.Selection, run receipt.R
 	require.NoError(t, receipt.WriteFile(t.Context(), openStore(job.Spec.Destinations[0].Url), id, receipts))
 	require.NoError(t, VisitResults(t.Context(), StreamResults(job, []int{0}, ""), func(result Result) error {
 		rows = append(rows, result.Text+" "+string(result.Status))
+		if result.Cause != "" && result.Status.IsRemoval() {
+			rows = append(rows, result.Cause)
+		}
 		return nil
 	}))
 	return rows
@@ -60,4 +63,14 @@ func TestSentinelThatWasDeletedWithoutDeleteHasARow(t *testing.T) {
 		manifest.BuildKeyEntry("DONE", manifest.RoleAbsent,
 			decision.Decision{Action: decision.Retire, Reason: decision.MissingCopy}))
 	require.Equal(t, []string{"DONE deleted"}, rows)
+}
+
+func TestUnconfirmedDeletionHasACause(t *testing.T) {
+	rows := reportSecondPass(t, &hopcopyv1.Selection{DeleteRemoved: true}, receipt.RunRetired,
+		[]receipt.Receipt{
+			{Key: "key", DestinationVersion: "v1", State: receipt.StateRemovedAtSource, Flags: receipt.FlagDeleting},
+		},
+		manifest.BuildKeyEntry("key", manifest.RoleAbsent,
+			decision.Decision{Action: decision.Delete, Reason: decision.RemovedAtSource, IsExcluded: true}))
+	require.Equal(t, []string{"key excluded", "its deletion has begun, and may have taken effect"}, rows)
 }

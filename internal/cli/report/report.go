@@ -415,6 +415,8 @@ func (d destination) buildResult(entry *manifest.Entry, stored *receipt.Receipt)
 		result = describeReceipt(d.job.GetId(), location, stored, result.Status)
 	}
 	switch {
+	case decided.Action == decision.Delete && stored.HasUnconfirmedDeletion():
+		result.Cause = "its deletion has begun, and may have taken effect"
 	case entry.Role == manifest.RoleAbsent:
 		result.Cause = decided.DescribeKeptCopy()
 	case result.Status == StatusFailed:

@@ -1,6 +1,7 @@
 package destination
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,4 +41,34 @@ func TestCopyThatOutlastsACanceledDeletionCountsAsConsumedLater(t *testing.T) {
 	stored, err := receipt.ReadFile(ctx, g.target, receipt.FileID{JobID: "cluster-1", Pass: pass, Run: receipt.RunRetired})
 	require.NoError(t, err)
 	require.Equal(t, receipt.StateConsumed, g.policy.SelectMissingState(&stored[0]))
+}
+
+func TestCleanupRecordsTheOutcomeOfEachInterruptedDeletion(t *testing.T) {
+	g := startGateway(t, t.TempDir(), "cluster-1", "gateway")
+	ctx := t.Context()
+	g.writeObject("kept")
+	delivered := []receipt.Receipt{
+		{Key: "deleted", JobID: "first", DestinationVersion: "v1"}, {Key: "kept", JobID: "first", DestinationVersion: "v1"},
+	}
+	require.NoError(t, receipt.WriteFile(ctx, g.target, receipt.FileID{JobID: "first", Pass: &wire.Pass{}}, delivered))
+	marked := slices.Clone(delivered)
+	for i := range marked {
+		marked[i].State, marked[i].Flags = receipt.StateRemovedAtSource, receipt.FlagDeleting
+	}
+	pass := &wire.Pass{Number: 1, StartUnixNanos: 1}
+	id := receipt.FileID{JobID: "canceled", Pass: pass, Run: receipt.RunRetired}
+	require.NoError(t, receipt.WriteFile(ctx, g.target, id, marked))
+	_, err := receipt.CountPass(ctx, g.target, id.JobID, pass.Number)
+	require.ErrorContains(t, err, "unconfirmed deletion")
+
+	require.NoError(t, recordUnfinishedDelivery(ctx, g.target, &receipt.Owner{Origin: receipt.Origin{JobID: id.JobID}}))
+	table, err := receipt.OpenTable(ctx, g.target)
+	require.NoError(t, err)
+	newest, err := table.LookupKeys(ctx, []string{"deleted", "kept"})
+	require.NoError(t, err)
+	require.Equal(t, receipt.StateDeleted, newest[0].State)
+	require.Equal(t, delivered[1], newest[1])
+	counts, err := receipt.CountPass(ctx, g.target, id.JobID, pass.Number)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, counts.Deleted)
 }

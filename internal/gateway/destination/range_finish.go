@@ -214,13 +214,7 @@ func (c rootCloser) deleteSharedFiles(ctx context.Context, writer store.Writer) 
 		c.removeProbes(ctx)
 	}
 	if c.completion != nil && c.completion.DeliversOnce {
-		unfinished, err := receipt.ListUnfinished(ctx, c.target)
-		if err == nil && len(unfinished) == 0 { // Each publication has a receipt.
-			err = writer.DeleteMetadata(ctx, store.PublicationDirectory)
-		}
-		if err != nil {
-			return err
-		}
+		return receipt.DeleteUnusedClaims(ctx, c.target, writer)
 	}
 	return nil
 }

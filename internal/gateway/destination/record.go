@@ -39,7 +39,7 @@ func (f *finisher) sealReceipts(ctx context.Context) error {
 	steps.Go(func() error { return f.revokeScopes(ctx, scope.formatDataID) })
 	steps.Go(func() (err error) {
 		if err = announceChange(ctx, f.target, f.writer.Writer, f.owner); err == nil {
-			unfinished, err = receipt.ResolveUnfinished(ctx, f.target, f.writers.origin, f.task.GetHasDeferrals())
+			unfinished, err = receipt.ResolveUnfinished(ctx, f.target, f.writers.origin, f.getCoverage())
 		}
 		return err
 	})
@@ -87,11 +87,25 @@ func (f *finisher) resolveIntents(ctx context.Context) (mayHaveRewritten bool, _
 	} else if err != nil {
 		f.config.Logger.Warn("resolving intents failed; the next job repeats it", "error", f.annotateError(err))
 	}
-	// Each publication has a receipt now, unless an unfinished job has made it.
-	if f.policy.DeliversOnce && !f.state.HasUnfinished && f.writers.isWholeRoot() {
-		return mayHaveRewritten, f.target.DeleteMetadata(ctx, store.PublicationDirectory)
+	if f.policy.DeliversOnce && !f.state.HasUnfinished && !f.mayLackReceipts() && f.writers.isWholeRoot() {
+		return mayHaveRewritten, receipt.DeleteUnusedClaims(ctx, f.target, f.writer.Writer)
 	}
 	return mayHaveRewritten, nil
+}
+
+func (f *finisher) getCoverage() receipt.Coverage {
+	switch selected := f.config.Assignment.GetSpec().GetSelection(); {
+	case f.task.GetHasDeferrals():
+		return receipt.DefersKeys
+	case selected.GetCompleteOnly() && !selected.GetRequiresSentinels():
+		return receipt.OmitsIncompleteKeys
+	}
+	return receipt.CoversAllKeys
+}
+
+// mayLackReceipts reports whether an earlier pass may have published a key that this one has given no receipt.
+func (f *finisher) mayLackReceipts() bool {
+	return f.pass.GetNumber() > 1 && f.getCoverage() != receipt.CoversAllKeys
 }
 
 func (f *finisher) warnOfCompactionFailure(err error) {
@@ -171,7 +185,7 @@ func (f *finisher) recordCompletion(ctx context.Context) error {
 	origin := f.writers.origin
 	var unfinished []receipt.Origin
 	if f.state.HasUnfinished {
-		if unfinished, err = receipt.ResolveUnfinished(ctx, f.target, origin, f.task.GetHasDeferrals()); err != nil {
+		if unfinished, err = receipt.ResolveUnfinished(ctx, f.target, origin, f.getCoverage()); err != nil {
 			return err
 		}
 	}
@@ -229,7 +243,7 @@ func (f *finisher) countReceiptFiles(table *receipt.Table) map[string]int {
 
 func (f *finisher) writeSummary(ctx context.Context, delivery *receipt.Delivery) error {
 	err := delivery.WriteSummary(ctx, f.target)
-	if err == nil && f.task.GetHasDeferrals() && f.pass.GetNumber() > 1 {
+	if err == nil && f.mayLackReceipts() {
 		err = receipt.KeepAsWriter(ctx, f.target, delivery)
 	}
 	return err
@@ -263,6 +277,9 @@ func recordUnfinishedDelivery(ctx context.Context, target store.Store, owner *re
 		return err
 	}
 	table, err := receipt.OpenTable(ctx, target)
+	if err == nil {
+		err = table.ResolveDeletions(ctx, target, owner.JobID)
+	}
 	if err != nil {
 		return err
 	}

@@ -210,7 +210,7 @@ func ListUnfinished(ctx context.Context, destination store.Metadata) (unfinished
 	return unfinished, err
 }
 
-// KeepAsWriter records that delivery, although complete, may have deferred a key that it had written without a receipt.
+// KeepAsWriter records that delivery, although complete, may have written a key that has no receipt.
 func KeepAsWriter(ctx context.Context, destination store.Metadata, delivery *Delivery) error {
 	return writeDocument(ctx, destination.WriteMetadata, unfinishedDirectory+"/"+delivery.JobID, delivery)
 }
@@ -233,23 +233,50 @@ func listWriters(ctx context.Context, destination store.Metadata) (deliveries []
 	return deliveries, err
 }
 
-// ResolveUnfinished clears the unfinished deliveries that the completed job covers, and returns the others. A job with
-// hasDeferrals covers none, because a deferred key may hold a write of theirs that has no receipt. It removes the job's
-// directories from those that it covers in part.
+// DeleteUnusedClaims deletes the claims of --deliver-once, unless an ended job may have published a key that has no
+// receipt. The caller's own publications must have receipts.
+func DeleteUnusedClaims(ctx context.Context, destination store.Metadata, writer store.MetadataWriter) error {
+	for _, err := range destination.ListMetadata(ctx, unfinishedDirectory) {
+		return err
+	}
+	return writer.DeleteMetadata(ctx, store.PublicationDirectory)
+}
+
+// Coverage states which selected keys a completed job may have left without a receipt.
+type Coverage uint8
+
+const (
+	// CoversAllKeys means none.
+	CoversAllKeys Coverage = iota
+	// OmitsIncompleteKeys means the keys without a sentinel, which no count shows unless they have an object or a receipt.
+	OmitsIncompleteKeys
+	// DefersKeys means that the job has deferred at least one key.
+	DefersKeys
+)
+
+// ResolveUnfinished clears the unfinished deliveries that the completed job covers, and returns the others. A key outside
+// coverage may hold a write of theirs that has no receipt. So with DefersKeys the job covers none, and with
+// OmitsIncompleteKeys they stay as the writers of KeepAsWriter. It removes the job's directories from those that it
+// covers in part.
 func ResolveUnfinished(
-	ctx context.Context, destination store.Metadata, completed Origin, hasDeferrals bool,
+	ctx context.Context, destination store.Metadata, completed Origin, coverage Coverage,
 ) (remaining []Origin, err error) {
 	deliveries, err := listWriters(ctx, destination)
 	for i := 0; i < len(deliveries) && err == nil; i++ {
 		delivery, name := &deliveries[i], unfinishedDirectory+"/"+deliveries[i].JobID
 		coversSelection := completed.SelectionID == "" || completed.SelectionID == delivery.SelectionID
-		coversKeys := delivery.SourceID == completed.SourceID && coversSelection && !hasDeferrals
+		coversKeys := delivery.SourceID == completed.SourceID && coversSelection && coverage != DefersKeys
 		uncovered := slices.DeleteFunc(slices.Clone(delivery.Directories), completed.Directories.ContainsKey)
 		if coversKeys && (completed.Directories.IsWholeRoot() || !uncovered.IsWholeRoot() && len(uncovered) == 0) {
-			err = destination.DeleteMetadata(ctx, name)
+			if coverage == CoversAllKeys {
+				err = destination.DeleteMetadata(ctx, name)
+			} else if delivery.IsUnfinished {
+				delivery.IsUnfinished = false
+				err = KeepAsWriter(ctx, destination, delivery)
+			}
 			continue
 		}
-		if coversKeys && len(uncovered) < len(delivery.Directories) {
+		if coversKeys && coverage == CoversAllKeys && len(uncovered) < len(delivery.Directories) {
 			delivery.Directories = uncovered
 			err = writeDocument(ctx, destination.WriteMetadata, name, delivery)
 		}

@@ -206,7 +206,7 @@ func TestUnfinishedDeliveryIsResolvedDirectoryByDirectory(t *testing.T) {
 		require.NoError(t, table.WriteDelivery(t.Context(), delivery))
 	}
 	resolve := func(directories ...string) []Origin {
-		remaining, err := ResolveUnfinished(t.Context(), destination, Origin{Directories: directories}, false)
+		remaining, err := ResolveUnfinished(t.Context(), destination, Origin{Directories: directories}, CoversAllKeys)
 		require.NoError(t, err)
 		return remaining
 	}
