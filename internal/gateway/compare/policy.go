@@ -151,8 +151,5 @@ func describeCopy(stored *receipt.Receipt) store.Object {
 // findSelectionStart returns a string that precedes all keys that matcher includes.
 func findSelectionStart(matcher *selection.Matcher) string {
 	candidate, _ := matcher.FindCandidate("")
-	if candidate == "" {
-		return ""
-	}
 	return split.FindPredecessor(candidate)
 }

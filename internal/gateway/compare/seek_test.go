@@ -276,3 +276,15 @@ func TestListingWithoutDeleteOmitsTheKeysThatEarlierJobsFoundRemoved(t *testing.
 	}
 	require.Equal(t, newKeys, getKeys(f.listJob()))
 }
+
+func TestDirectoryJobAcceptsASentinelGlobWithoutALiteralPrefix(t *testing.T) {
+	for _, glob := range []string{"*.done", "[Ff]lowcell7.done", "?lowcell7.done", "{f,*}lowcell7.done", "**.done"} {
+		f := newFixture(t)
+		expectedKeys := []string{"run7/S1.cram", "run7/flowcell7.done"}
+		for _, key := range append([]string{"run6/S1.cram", "run8/S1.cram"}, expectedKeys...) {
+			f.source.PutObject(key, "x")
+		}
+		_, keys := f.countListedKeys(&hopcopyv1.Selection{Directories: []string{"run7/"}, PublishLast: []string{glob}})
+		require.ElementsMatch(t, expectedKeys, keys, glob)
+	}
+}

@@ -10,8 +10,11 @@ import (
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// FindPredecessor returns a string shortly before key, which is not empty.
+// FindPredecessor returns a string shortly before key. For "" it returns "", after which a listing has all keys.
 func FindPredecessor(key string) string {
+	if key == "" {
+		return ""
+	}
 	prefix := key[:len(key)-1]
 	last := key[len(key)-1]
 	if last <= ' ' || last > '~' {
