@@ -169,9 +169,14 @@ func (c *objectCheck) compareObjects(ctx context.Context, receipts iter.Seq2[rec
 	}
 	lookups, ctx := errgroup.WithContext(ctx)
 	lookups.SetLimit(lookupConcurrency + 1)
+	selectedCount := 0
 	visit := func(stored *receipt.Receipt, state listingState) (isLast bool) {
 		c.receiptCount++
 		if state != unselected {
+			// The listing starts after the first selected key, so the second one waits for it.
+			if selectedCount++; selectedCount == 2 && c.slice != nil {
+				c.slice.RecordSeek()
+			}
 			c.checkReceipt(ctx, stored, state, lookups)
 		}
 		return c.slice != nil && c.slice.EndsAfter(stored.Key, 1)

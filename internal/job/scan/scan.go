@@ -1,6 +1,6 @@
 // Package scan runs the tasks of a scan: a sequence of steps over one store, of which the large ones are divided by key
-// range. Each task ends within seconds, and its result is the checkpoint. A small scan is one task.
-// See journal/sharded-check.md.
+// range. Each task ends within seconds, unless its store is slow to seek. Its result is the checkpoint.
+// A small scan is one task. See journal/sharded-check.md.
 package scan
 
 import (
@@ -17,8 +17,14 @@ import (
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// MaxSliceDuration is when a slice starts no further key. It bounds the work that the loss of a task repeats.
-const MaxSliceDuration = 4500 * time.Millisecond
+const (
+	// MaxSliceDuration is when a slice with a fast seek starts no further key. It bounds the work that the loss of a task
+	// repeats.
+	MaxSliceDuration = 4500 * time.Millisecond
+	// A slice runs for at least minSeekMultiple times the duration of its seek, which the next slice has to repeat.
+	// See journal/bug-502-slow-seek.md.
+	minSeekMultiple = 5
+)
 
 // A Piece is a part of a key range.
 type Piece struct {
@@ -53,7 +59,9 @@ type Slice struct {
 	Found *wire.ScanState
 
 	isOverdue *atomic.Bool
-	keyCount  int64
+	// startTime precedes Step.Open. minEndTime is zero until the seek has ended.
+	startTime, minEndTime time.Time
+	keyCount              int64
 	// checkpoint is empty unless the slice has ended early.
 	checkpoint string
 }
@@ -61,10 +69,19 @@ type Slice struct {
 // EndsAfter counts keyCount keys up to key as processed. If it returns true, the caller must process no later key.
 func (s *Slice) EndsAfter(key string, keyCount int64) bool {
 	s.keyCount += keyCount
-	if s.isOverdue.Load() {
+	if s.minEndTime.IsZero() {
+		s.RecordSeek()
+	}
+	if s.isOverdue.Load() && !time.Now().Before(s.minEndTime) {
 		s.checkpoint = key
 	}
 	return s.checkpoint != ""
+}
+
+// RecordSeek counts the slice's time so far as its seek. The first call of EndsAfter does that, so only a caller that
+// processes keys before its store has answered needs it.
+func (s *Slice) RecordSeek() {
+	s.minEndTime = s.startTime.Add(minSeekMultiple * time.Since(s.startTime))
 }
 
 // RetryIfUnordered calls process, which sets Found, again from the first key if a listing has failed with
@@ -72,7 +89,7 @@ func (s *Slice) EndsAfter(key string, keyCount int64) bool {
 func (s *Slice) RetryIfUnordered(process func() error) error {
 	err := process()
 	if errors.Is(err, store.ErrUnordered) {
-		s.keyCount, s.checkpoint = 0, ""
+		s.keyCount, s.checkpoint, s.minEndTime = 0, "", time.Time{}
 		err = process()
 	}
 	return err
@@ -130,6 +147,7 @@ func (t *Task) runStep(ctx context.Context, step *Step) (remaining []Piece, _ er
 	if step.Run != nil {
 		return nil, step.Run(ctx)
 	}
+	startTime := time.Now()
 	space, err := step.Open(ctx)
 	if space == nil || err != nil {
 		return nil, err
@@ -140,7 +158,7 @@ func (t *Task) runStep(ctx context.Context, step *Step) (remaining []Piece, _ er
 		return nil, err
 	}
 	if limit == "" {
-		slice := t.newSlice(rest)
+		slice := t.newSlice(rest, startTime)
 		if err := step.Scan(ctx, slice); err != nil {
 			return nil, err
 		}
@@ -180,7 +198,7 @@ func (t *Task) runShard(ctx context.Context, step *Step) (*wire.ScanProgress, er
 	if err != nil {
 		return nil, err
 	}
-	slice := t.newSlice(store.KeyRange{StartAfter: keys.StartAfter, LastKey: limit})
+	slice := t.newSlice(store.KeyRange{StartAfter: keys.StartAfter, LastKey: limit}, startTime)
 	if err := step.Scan(ctx, slice); err != nil {
 		return nil, err
 	}
@@ -205,8 +223,8 @@ func (t *Task) findLimit(ctx context.Context, space Space, keys store.KeyRange) 
 	return space.FindLimit(ctx, keys, t.GetSliceKeyCount())
 }
 
-func (t *Task) newSlice(keys store.KeyRange) *Slice {
-	return &Slice{Keys: keys, Found: &wire.ScanState{}, isOverdue: &t.isOverdue}
+func (t *Task) newSlice(keys store.KeyRange, startTime time.Time) *Slice {
+	return &Slice{Keys: keys, Found: &wire.ScanState{}, isOverdue: &t.isOverdue, startTime: startTime}
 }
 
 func encodePieces(pieces []Piece) (shards []*wire.Shard) {
@@ -218,4 +236,4 @@ func encodePieces(pieces []Piece) (shards []*wire.Shard) {
 }
 
 // NewWholeSlice returns a slice of all keys that never ends early.
-func NewWholeSlice() *Slice { return NewTask(nil).newSlice(store.KeyRange{}) }
+func NewWholeSlice() *Slice { return NewTask(nil).newSlice(store.KeyRange{}, time.Now()) }
