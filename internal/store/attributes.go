@@ -11,6 +11,8 @@ import (
 )
 
 const (
+	// UserMetadataPrefix starts the name of each attribute that is no standard header.
+	UserMetadataPrefix = "-"
 	// ModTimeAttribute is the user metadata "mtime", in which rclone and s3fs keep a file's modification time.
 	ModTimeAttribute       = "-mtime"
 	gsutilModTimeAttribute = "-goog-reserved-file-mtime"
@@ -57,10 +59,17 @@ func (a Attributes) RestoreModTime(object *Object) {
 type CacheControlOmitter interface{ OmitsCacheControl() bool }
 
 // EncodeHeaderValue returns a value that is not printable ASCII in the form of RFC 2047, as S3 does. The file name of a
-// Content-Disposition gets that of RFC 6266 instead.
+// Content-Disposition gets that of RFC 6266 instead. The result has no tab, on whose signature servers disagree.
+// In a standard header, a tab is whitespace and becomes a space.
 func EncodeHeaderValue(attribute, value string) string {
 	value = strings.Trim(value, " \t")
+	if !strings.HasPrefix(attribute, UserMetadataPrefix) {
+		value = strings.ReplaceAll(value, "\t", " ")
+	}
 	encoded := mime.QEncoding.Encode("UTF-8", value)
+	if strings.Contains(encoded, "\t") { // Package mime encodes no value for a tab alone, but does so for a NUL.
+		return strings.ReplaceAll(mime.QEncoding.Encode("UTF-8", strings.ReplaceAll(value, "\t", "\x00")), "=00", "=09")
+	}
 	if encoded == value || attribute != DispositionAttribute {
 		return encoded
 	}
@@ -69,6 +78,17 @@ func EncodeHeaderValue(attribute, value string) string {
 		return encoded
 	}
 	return cmp.Or(mime.FormatMediaType(dispositionType, parameters), encoded)
+}
+
+// normalizeValue is EncodeHeaderValue, except that a tab alone causes no encoding. Receipts store hashes of this form.
+func normalizeValue(attribute, value string) string {
+	encoded := EncodeHeaderValue(attribute, value)
+	if strings.Contains(encoded, "=09") {
+		if decoded, err := new(mime.WordDecoder).DecodeHeader(encoded); err == nil {
+			return mime.QEncoding.Encode("UTF-8", decoded)
+		}
+	}
+	return encoded
 }
 
 // ComputeHash returns zero for a file. It ignores the content types that providers give to an object without one,
@@ -85,7 +105,7 @@ func (a Attributes) ComputeHash() uint64 {
 	for name, value := range a {
 		isDefault := name == ContentTypeAttribute && isDefaultContentType(value)
 		if !isDefault && name != UploadTimeAttribute && (name != ModTimeAttribute || !hasModTime) {
-			sum += xxhash.Sum64String(name + "\x00" + EncodeHeaderValue(name, value))
+			sum += xxhash.Sum64String(name + "\x00" + normalizeValue(name, value))
 		}
 	}
 	return sum | 1

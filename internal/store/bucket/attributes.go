@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 	"time"
+	"unicode"
 
 	"golang.org/x/net/http/httpguts"
 
@@ -20,7 +21,7 @@ const (
 	ContentLanguage     = "l"
 	ContentDisposition  = store.DispositionAttribute
 	CacheControl        = store.CacheControlAttribute
-	userMetadataPrefix  = "-"
+	userMetadataPrefix  = store.UserMetadataPrefix
 	provenanceAttribute = userMetadataPrefix + ProvenanceName
 	// addedTimeAttribute marks a store.ModTimeAttribute that stands for a store.UploadTimeAttribute.
 	addedTimeAttribute = userMetadataPrefix + "hopcopymtime"
@@ -119,7 +120,9 @@ func (r *root) convertAttributes(source store.Object, attributes store.Attribute
 	totalBytes := 0
 	for name, value := range converted {
 		// Amazon S3 fails the signature of a header outside ASCII, which a compatible server stores as it is.
-		isStorable := r.isCompatible && name == ContentDisposition && httpguts.ValidHeaderFieldValue(value)
+		// MinIO fails that of any whitespace but a space.
+		isStorable := r.isCompatible && name == ContentDisposition && httpguts.ValidHeaderFieldValue(value) &&
+			!strings.ContainsFunc(value, func(character rune) bool { return character != ' ' && unicode.IsSpace(character) })
 		if r.conventions.HasHeaderMetadata && !isStorable {
 			converted[name] = store.EncodeHeaderValue(name, value)
 		}

@@ -22,7 +22,7 @@ const maxKeyFaultTimeout = 10 * time.Minute
 // errInternal marks a response with status 500.
 var errInternal = errors.New("internal server error")
 
-// A keyFaultDetector tells a key that always gets status 500 from an outage of one kind of request.
+// A keyFaultDetector tells a key that always gets status 500 or ErrRevoked from an outage of one kind of request.
 type keyFaultDetector struct {
 	// timeout is store.Options.OutageTimeout.
 	timeout    time.Duration
@@ -31,7 +31,8 @@ type keyFaultDetector struct {
 
 // runRequest calls send, which has its own retries. If those end with status 500 at least twice and for the timeout,
 // and probe succeeds after each round, the result is a *store.ObjectError of key. The second round covers an outage
-// that has ended before the probe.
+// that has ended before the probe. ErrRevoked needs no timeout: the probe shows that the server knows the credential,
+// so it has rejected the signature of this request.
 func (d *keyFaultDetector) runRequest(key string, send, probe func() error) error {
 	startTime := time.Now()
 	for roundCount := 1; ; roundCount++ {
@@ -39,10 +40,11 @@ func (d *keyFaultDetector) runRequest(key string, send, probe func() error) erro
 		if err == nil && d.faultCount.Load() != 0 {
 			d.faultCount.Store(0)
 		}
-		if !errors.Is(err, store.ErrOutage) || !errors.Is(err, errInternal) || probe() != nil {
+		isInternal := errors.Is(err, store.ErrOutage) && errors.Is(err, errInternal)
+		if !isInternal && !errors.Is(err, ErrRevoked) || probe() != nil {
 			return err
 		}
-		if roundCount < 2 || time.Since(startTime) < min(d.timeout, maxKeyFaultTimeout) {
+		if roundCount < 2 || isInternal && time.Since(startTime) < min(d.timeout, maxKeyFaultTimeout) {
 			continue
 		}
 		if d.faultCount.Add(1) > maxKeyFaultCount {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
@@ -100,4 +101,25 @@ func TestStagedKeyThatCannotBeCompletedOrAbortedFailsByName(t *testing.T) {
 	require.NoError(t, err)
 	storetest.RequireObjectError(t, results[0].Err, "bad")
 	storetest.PutObjects(t, writer, storetest.GenerateObject("good", 10))
+}
+
+func TestWhitespaceInAttributesKeepsTheSignatureValid(t *testing.T) {
+	b := openProxiedBucket(t, "s3", store.Options{})
+	b.SetHandler(func(e *bucketserver.Exchange) {
+		// MinIO collapses all Unicode whitespace before it verifies a signature, and the SDK only spaces.
+		for name := range e.Request.Header {
+			value := e.Request.Header.Get(name)
+			assert.Equal(t, strings.Join(strings.Fields(value), " "), value, name)
+		}
+		e.ForwardRequest()
+	})
+	object := storetest.GenerateObject("key", 10)
+	object.Attributes = store.Attributes{
+		"-read-group": "@RG\tID:1", store.ContentTypeAttribute: "text/plain;\tcharset=utf-8",
+		store.DispositionAttribute: "attachment; filename=\"a\u3000b\"",
+	}
+	storetest.PutObjects(t, storetest.OpenWriter(t, b.store, "gateway"), object)
+	attributes, err := b.store.ReadRange(t.Context(), storetest.RequireObject(t, b.store, object), 0, make([]byte, 10))
+	require.NoError(t, err)
+	require.Equal(t, object.Attributes.ComputeHash(), attributes.ComputeHash())
 }
