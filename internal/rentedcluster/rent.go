@@ -248,7 +248,7 @@ func (c *Cluster) rentCoordinator(
 	if err := c.endLostCleanups(ctx, jobs, unfinished, region); err != nil {
 		return err
 	}
-	content.ExternalEndedJobIDs = append(jobs.listEndedJobIDs(region), record.ForgottenJobIDs...)
+	content.ExternalEndedJobIDs = slices.Concat(record.ForgottenJobIDs, jobs.listEndedJobIDs(region))
 	fmt.Fprintf(c.Log, "Renting a coordinator in %s for up to %v (%v of the cap).\n",
 		content.WorkStore.Region, lifetime.Round(time.Minute), content.PrepaidCost)
 	prepareLaunchConfig := func() error {

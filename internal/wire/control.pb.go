@@ -685,11 +685,11 @@ type Assignment struct {
 	StoreUsdPerGb float64 `protobuf:"fixed64,9,opt,name=store_usd_per_gb,json=storeUsdPerGb,proto3" json:"store_usd_per_gb,omitempty"`
 	// Use a store only after Topology.store_identities confirms its identity.
 	CheckStoreIdentity bool `protobuf:"varint,20,opt,name=check_store_identity,json=checkStoreIdentity,proto3" json:"check_store_identity,omitempty"`
-	// The cluster's other unfinished jobs.
+	// The cluster's other unfinished jobs that may have claimed a destination, or the oldest of them.
 	UnfinishedJobIds []string `protobuf:"bytes,70,rep,name=unfinished_job_ids,json=unfinishedJobIds,proto3" json:"unfinished_job_ids,omitempty"`
 	// The cluster's latest ended jobs, whose owner records may be replaced.
 	EndedJobIds []string `protobuf:"bytes,73,rep,name=ended_job_ids,json=endedJobIds,proto3" json:"ended_job_ids,omitempty"`
-	// Each job of the cluster that is in neither list was submitted after this assignment, or ended before this time.
+	// Each job of the cluster that is in neither list has ended before this time, or makes its claims after it.
 	HistoryStartUnixSeconds int64 `protobuf:"varint,74,opt,name=history_start_unix_seconds,json=historyStartUnixSeconds,proto3" json:"history_start_unix_seconds,omitempty"`
 	// The ended jobs of a rented cluster's other work stores. Their owner records have other cluster IDs, and are stale.
 	ExternalEndedJobIds []string `protobuf:"bytes,72,rep,name=external_ended_job_ids,json=externalEndedJobIds,proto3" json:"external_ended_job_ids,omitempty"`
@@ -866,7 +866,7 @@ func (x *Assignment) GetRootHistories() []*RootHistory {
 
 type RootHistory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The last job that completed a copy to a destination, and all later jobs with that destination.
+	// The last job that completed a copy to a destination, and the latest admitted jobs with that destination.
 	JobIds        []string `protobuf:"bytes,1,rep,name=job_ids,json=jobIds,proto3" json:"job_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3499,7 +3499,10 @@ type Report struct {
 	// The list tasks that a source gateway can run at once. Zero means one.
 	ListTaskLimit uint32 `protobuf:"varint,450,opt,name=list_task_limit,json=listTaskLimit,proto3" json:"list_task_limit,omitempty"`
 	// The gateway runs, but its next report is late. No other field is set.
-	IsKeepalive   bool `protobuf:"varint,110,opt,name=is_keepalive,json=isKeepalive,proto3" json:"is_keepalive,omitempty"`
+	IsKeepalive bool `protobuf:"varint,110,opt,name=is_keepalive,json=isKeepalive,proto3" json:"is_keepalive,omitempty"`
+	// Why the gateway ends by its own fault. Unless the report is final, the gateway has crashed, and its parent process
+	// sends only this field.
+	ExitCause     string `protobuf:"bytes,640,opt,name=exit_cause,json=exitCause,proto3" json:"exit_cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3812,6 +3815,13 @@ func (x *Report) GetIsKeepalive() bool {
 		return x.IsKeepalive
 	}
 	return false
+}
+
+func (x *Report) GetExitCause() string {
+	if x != nil {
+		return x.ExitCause
+	}
+	return ""
 }
 
 // WaitTimes is the wall time for which each resource kept a gateway from moving more chunks. No time counts twice.
@@ -4486,7 +4496,7 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x0ehas_freed_name\x18\x83\x03 \x01(\bR\fhasFreedName\x12,\n" +
 	"\x11recounted_objects\x18\xf3\x02 \x01(\x03R\x10recountedObjects\x12-\n" +
 	"\x04scan\x18\x90\x03 \x01(\v2\x18.hopcopy.v1.ScanProgressR\x04scan\x121\n" +
-	"\x06verify\x18\x91\x03 \x01(\v2\x18.hopcopy.v1.VerifyResultR\x06verifyJ\x04\b]\x10^\"\x8d\r\n" +
+	"\x06verify\x18\x91\x03 \x01(\v2\x18.hopcopy.v1.VerifyResultR\x06verifyJ\x04\b]\x10^\"\xad\r\n" +
 	"\x06Report\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x05R\x03pid\x12'\n" +
@@ -4531,7 +4541,9 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x19abandoned_handshake_count\x18W \x01(\x03R\x17abandonedHandshakeCount\x12%\n" +
 	"\x0ehas_assignment\x18X \x01(\bR\rhasAssignment\x12'\n" +
 	"\x0flist_task_limit\x18\xc2\x03 \x01(\rR\rlistTaskLimit\x12!\n" +
-	"\fis_keepalive\x18n \x01(\bR\visKeepalive\x1aB\n" +
+	"\fis_keepalive\x18n \x01(\bR\visKeepalive\x12\x1e\n" +
+	"\n" +
+	"exit_cause\x18\x80\x05 \x01(\tR\texitCause\x1aB\n" +
 	"\x14StoreIdentitiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xac\x01\n" +

@@ -11,3 +11,13 @@ const MaxUnansweredBytes = 16 << 10
 func (d *Directive) HasLargeAssignment() bool {
 	return d.GetAssignment() != nil && proto.Size(d) >= MaxUnansweredBytes/2
 }
+
+// MaxAssignmentBytes bounds an assignment apart from its destination filters, together with a topology in the same
+// directive. A gateway has no grant until it has read that directive, so its control allowance has to cover it, with
+// its framing and the TLS handshake.
+const MaxAssignmentBytes = 36 << 10
+
+// ComputeSizeWithoutFilters returns the encoded size to which MaxAssignmentBytes applies.
+func (a *Assignment) ComputeSizeWithoutFilters() int {
+	return proto.Size(a) - a.GetSpec().ComputeFilterSize()
+}

@@ -165,7 +165,7 @@ func buildAssignment(j *job, g *fleet.Gateway) *wire.Assignment {
 	if otherEnd := j.cluster.finished.otherEnd; otherEnd.After(historyStart) {
 		historyStart = otherEnd.Add(time.Second)
 	}
-	j.cluster.newOwnerRegistry().FillAssignment(j.record.Job, historyStart, assignment)
 	assignment.ExternalEndedJobIds = j.cluster.config.Rental.Coordinator.ExternalEndedJobIDs
+	j.cluster.newOwnerRegistry().FillAssignment(j.record.Job, historyStart, assignment)
 	return assignment
 }

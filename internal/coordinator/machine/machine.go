@@ -91,6 +91,7 @@ func (c *cluster) newOwnerRegistry() ownership.Registry {
 	return ownership.Registry{
 		Records: c.iterateRecords, ChecksStoreIdentity: c.config.ChecksStoreIdentity,
 		EarlierEnds: c.finished.latestEnds, ListRecords: c.listRecordsWithPredecessors,
+		MayHaveClaimed: func(jobID string) bool { return c.jobsByID[jobID].mayHaveClaimed() },
 	}
 }
 

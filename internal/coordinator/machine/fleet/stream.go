@@ -129,7 +129,10 @@ func (s *Stream) TakeDirective(g *Gateway, job JobState) *wire.Directive {
 	if s.grant != g.Account.Grant() {
 		directive.Grant = g.Account.Grant()
 	}
-	if s.needsTopology(job) {
+	// A topology that does not fit follows in the next directive, for which the grant in this one pays.
+	isFull := directive.Assignment != nil &&
+		directive.Assignment.ComputeSizeWithoutFilters()+proto.Size(job.Topology) > wire.MaxAssignmentBytes
+	if s.needsTopology(job) && !isFull {
 		if s.topology == nil {
 			directive.Topology = job.Topology
 		} else {

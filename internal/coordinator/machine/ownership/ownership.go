@@ -4,11 +4,10 @@ package ownership
 import (
 	"fmt"
 	"iter"
-	"slices"
-	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/job/identity"
+	"github.com/hopcopy/hopcopy/internal/job/selection"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
@@ -23,6 +22,8 @@ type Registry struct {
 	EarlierEnds []JobEnd
 	// ListRecords returns Records and, in submit order with them, the other jobs that share a history key with spec.
 	ListRecords func(spec *hopcopyv1.JobSpec) []*wire.JobRecord
+	// MayHaveClaimed is false for a job of Records that has written nothing to its destinations, such as a queued one.
+	MayHaveClaimed func(jobID string) bool
 }
 
 // An overlap is a destination of an unfinished job that is nested with one of another job.
@@ -35,6 +36,10 @@ type overlap struct {
 
 func mayOwnDestinations(job *hopcopyv1.Job) bool { return !job.Spec.DryRun && job.State.IsUnfinished() }
 
+func hasWholeRoot(spec *hopcopyv1.JobSpec) bool {
+	return selection.GetDirectories(spec.GetSelection()).IsWholeRoot()
+}
+
 // mayBeSeparateStores reports whether two jobs may run although their destinations have nested URLs.
 // If equal URLs do name one store, its owner record stops the second job.
 func (r Registry) mayBeSeparateStores(a, b *hopcopyv1.Location) bool {
@@ -45,7 +50,7 @@ func (r Registry) mayBeSeparateStores(a, b *hopcopyv1.Location) bool {
 // listOverlaps returns the destinations of unfinished jobs that exclude those of spec.
 func (r Registry) listOverlaps(spec *hopcopyv1.JobSpec) (overlaps []overlap) {
 	for record := range r.Records {
-		if mayOwnDestinations(record.Job) {
+		if mayOwnDestinations(record.Job) && hasWholeRoot(record.Job.Spec) && hasWholeRoot(spec) {
 			overlaps = append(overlaps, r.listJobOverlaps(record, spec, relationExclusive)...)
 		}
 	}
@@ -76,7 +81,8 @@ func (r Registry) listJobOverlaps(
 // CheckDestinations admits a destination of relationExclusive only if it is a subdirectory, and that job's
 // listing is sealed. The new job's source gateway checks that this listing has no key there.
 func (r Registry) CheckDestinations(spec *hopcopyv1.JobSpec) error {
-	for _, found := range r.listOverlaps(spec) {
+	overlaps := r.listOverlaps(spec)
+	for _, found := range overlaps {
 		switch {
 		case spec.DryRun:
 		case found.prefix == "":
@@ -86,56 +92,5 @@ func (r Registry) CheckDestinations(spec *hopcopyv1.JobSpec) error {
 				found.owner.Job.Id, found.url)
 		}
 	}
-	return nil
-}
-
-// FillAssignment tells a gateway of job which owner records are stale, which jobs delegate a subdirectory to it, and
-// which jobs have written to its destinations. Records and EarlierEnds have all jobs that ended after
-// historyStart.
-func (r Registry) FillAssignment(job *hopcopyv1.Job, historyStart time.Time, assignment *wire.Assignment) {
-	assignment.HistoryStartUnixSeconds = historyStart.Unix()
-	for _, other := range slices.Backward(slices.Collect(r.Records)) {
-		switch {
-		case other.Job.Id == job.Id || other.Job.Spec.DryRun:
-		case mayOwnDestinations(other.Job):
-			assignment.UnfinishedJobIds = append(assignment.UnfinishedJobIds, other.Job.Id)
-		default:
-			addEndedJob(assignment, JobEnd{other.Job.Id, other.EndUnixNanos})
-		}
-	}
-	for _, end := range r.EarlierEnds {
-		addEndedJob(assignment, end)
-	}
-	for _, found := range r.listOverlaps(job.Spec) {
-		enclosing := &wire.EnclosingJob{JobId: found.owner.Job.Id, Pass: found.owner.Job.Pass, Prefix: found.prefix}
-		if !found.owner.IsListingSealed {
-			enclosing.Pass--
-		}
-		if found.prefix != "" {
-			assignment.EnclosingJobs = append(assignment.EnclosingJobs, enclosing)
-		}
-	}
-	if r.ChecksStoreIdentity {
-		records := r.ListRecords(job.Spec)
-		for _, destination := range job.Spec.Destinations {
-			assignment.RootHistories = append(assignment.RootHistories, buildRootHistory(destination, records))
-		}
-	}
-}
-
-func buildRootHistory(destination *hopcopyv1.Location, records []*wire.JobRecord) *wire.RootHistory {
-	isDestination := func(location *hopcopyv1.Location) bool {
-		return location.Region == destination.Region && storeurl.IsSameLocation(location.Url, destination.Url)
-	}
-	history := &wire.RootHistory{}
-	for _, record := range records {
-		switch job := record.Job; {
-		case job.Spec.DryRun || !slices.ContainsFunc(job.Spec.Destinations, isDestination):
-		case job.State == hopcopyv1.JobState_JOB_STATE_DONE:
-			history.JobIds = []string{job.Id}
-		case len(history.JobIds) > 0:
-			history.JobIds = append(history.JobIds, job.Id)
-		}
-	}
-	return history
+	return checkEnclosingSize(overlaps)
 }

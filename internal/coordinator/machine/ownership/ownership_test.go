@@ -25,7 +25,8 @@ func TestAssignmentCoversEachEndedJobByIDOrByTime(t *testing.T) {
 	records[0].Job.State = hopcopyv1.JobState_JOB_STATE_PAUSED
 	assignment := &wire.Assignment{}
 	job := &hopcopyv1.Job{Id: "next", Spec: &hopcopyv1.JobSpec{}}
-	Registry{Records: slices.Values(records)}.FillAssignment(job, time.Unix(500, 0), assignment)
+	registry := Registry{Records: slices.Values(records), MayHaveClaimed: func(string) bool { return true }}
+	registry.FillAssignment(job, time.Unix(500, 0), assignment)
 
 	require.Equal(t, []string{"job-0"}, assignment.UnfinishedJobIds)
 	require.Len(t, assignment.EndedJobIds, MaxEndedJobCount)
