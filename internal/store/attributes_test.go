@@ -24,11 +24,19 @@ func TestHeaderValueHasNoTab(t *testing.T) {
 	} {
 		encoded := EncodeHeaderValue(test.attribute, test.value)
 		require.Equal(t, test.expected, encoded)
-		require.Equal(t, Attributes{test.attribute: test.value}.ComputeHash(), Attributes{test.attribute: encoded}.ComputeHash())
+		require.Equal(
+			t,
+			Attributes{test.attribute: test.value}.ComputeHash(),
+			Attributes{test.attribute: encoded}.ComputeHash(),
+		)
 	}
 }
 
 // Receipts store this hash, so it must not depend on how a copy encodes the tab.
 func TestHashOfUserMetadataIsOfItsLiteralTab(t *testing.T) {
-	require.Equal(t, xxhash.Sum64String("-read-group\x00@RG\tID:1")|1, Attributes{"-read-group": "@RG\tID:1"}.ComputeHash())
+	require.Equal(
+		t,
+		xxhash.Sum64String("-read-group\x00@RG\tID:1")|1,
+		Attributes{"-read-group": "@RG\tID:1"}.ComputeHash(),
+	)
 }

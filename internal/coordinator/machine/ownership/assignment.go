@@ -83,7 +83,10 @@ func addEndedJobs(assignment *wire.Assignment, ends []JobEnd) {
 	assignment.ExternalEndedJobIds = externalIDs[start:]
 
 	// The start of the history does not cover a job without an end time, so those come first.
-	slices.SortStableFunc(ends, func(a, b JobEnd) int { return cmp.Compare(min(a.EndUnixNanos, 1), min(b.EndUnixNanos, 1)) })
+	slices.SortStableFunc(
+		ends,
+		func(a, b JobEnd) int { return cmp.Compare(min(a.EndUnixNanos, 1), min(b.EndUnixNanos, 1)) },
+	)
 	for _, end := range ends {
 		if freeBytes -= len(end.ID) + jobIDFramingBytes; freeBytes >= 0 && len(assignment.EndedJobIds) < MaxEndedJobCount {
 			assignment.EndedJobIds = append(assignment.EndedJobIds, end.ID)
