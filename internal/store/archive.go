@@ -99,6 +99,15 @@ func (a Archive) GetRestorePrice(isBulk bool) RestorePrice {
 	return restorePrices[a].standard
 }
 
+// AddReplication returns the price in an account with RequestFees.Replication, which stores each copy in two regions.
+func (p RestorePrice) AddReplication(replication units.USDPerGB) RestorePrice {
+	if replication > 0 {
+		p.PerGB += replication
+		p.PerGBMonth *= 2
+	}
+	return p
+}
+
 // ComputeFee returns the cost of keeping copies of objectCount objects of size in total for days, and of their retrieval
 // if isRetrieved.
 func (p RestorePrice) ComputeFee(objectCount int64, size units.Bytes, days int, isRetrieved bool) units.Money {

@@ -88,7 +88,11 @@ var retrievalPrices = [ClassOffline + 1]struct {
 const KeyFee units.Money = 3_000
 
 // RequestFees is what a request costs beyond the price of its region. Key applies to a request with content.
-type RequestFees struct{ Read, Write, Key units.Money }
+type RequestFees struct {
+	Read, Write, Key units.Money
+	// Replication applies to the bytes that are written to a geo-redundant account.
+	Replication units.USDPerGB
+}
 
 // GetRequestFees returns the fees of a destination whose objects have the class.
 func (c StorageClass) GetRequestFees() RequestFees {
@@ -100,6 +104,14 @@ func (c StorageClass) ComputeRetrievalFee(readCount int64, size units.Bytes) uni
 	price := retrievalPrices[c]
 	return price.perGB.ComputeCost(size) + units.Money(readCount)*price.perRead
 }
+
+// earlyDeletionPrices holds the price of each class's minimum storage duration in the most expensive single region.
+var earlyDeletionPrices = [ClassOffline + 1]units.USDPerGB{
+	ClassInfrequent: 0.02, ClassColdline: 0.021, ClassCold: 0.025, ClassOnlineArchive: 0.036,
+}
+
+// GetEarlyDeletionPrice returns the most that a provider bills for an object of the class that is deleted at once.
+func (c StorageClass) GetEarlyDeletionPrice() units.USDPerGB { return earlyDeletionPrices[c] }
 
 // ErrDamaged is the cause of an *ObjectError for an object whose every read contradicts the provider's checksum.
 var ErrDamaged = errors.New("the stored content does not match the provider's checksum")

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/base/units"
 )
 
 // AddScaled adds factor times each quantity of other, without its parts. x must have a Payload.
@@ -69,6 +70,7 @@ func (x *Demand) ComputeFees(spec *hopcopyv1.JobSpec) int64 {
 			own := destination.GetFees()
 			fees += part.DestinationReadRequests * own.GetReadNanodollars()
 			fees += part.WriteRequests * (own.GetWriteNanodollars() + own.GetKeyNanodollars())
+			fees += int64(units.USDPerGB(own.GetReplicationUsdPerGb()).ComputeCost(units.Bytes(part.GetPayload().GetBytes())))
 			access := destination.GetInternetAccess()
 			fees += access.ComputeSurcharge(part.DestinationReadRequests, part.WriteRequests, part.ComparedBytes)
 		}

@@ -42,7 +42,8 @@ func listRestorePlans(job *hopcopyv1.Job) (tiers []hopcopyv1.RestoreTier, plans 
 	}
 	tiers = []hopcopyv1.RestoreTier{hopcopyv1.RestoreTier_RESTORE_TIER_BULK, hopcopyv1.RestoreTier_RESTORE_TIER_STANDARD}
 	for _, tier := range tiers {
-		plans = append(plans, restore.Needs{Volumes: offline, Tier: tier}.BuildPlan(restore.MinDays))
+		needs := restore.Needs{Volumes: offline, Tier: tier, SourceFees: job.GetSpec().GetSource().GetFees()}
+		plans = append(plans, needs.BuildPlan(restore.MinDays))
 	}
 	return tiers, plans
 }

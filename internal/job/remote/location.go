@@ -29,7 +29,7 @@ func ExtractOptions(location *hopcopyv1.Location) store.Options {
 		},
 		Fees: store.RequestFees{
 			Read: units.Money(fees.GetReadNanodollars()), Write: units.Money(fees.GetWriteNanodollars()),
-			Key: units.Money(fees.GetKeyNanodollars()),
+			Key: units.Money(fees.GetKeyNanodollars()), Replication: units.USDPerGB(fees.GetReplicationUsdPerGb()),
 		},
 	}
 }

@@ -113,10 +113,15 @@ func checkBucket(
 	if err != nil && (!errors.Is(err, bucket.ErrIgnoresConditions) || RequiresConditions(spec)) {
 		return fmt.Errorf("%s: %w", location.GetUrl(), err)
 	}
+	if location != spec.GetSource() || spec.GetDryRun() || spec.GetSelection().RestoresArchives() {
+		ctx, cancel := context.WithTimeout(ctx, accessCheckTimeout)
+		defer cancel()
+		fees.Replication = target.ReadReplicationPrice(ctx)
+	}
 	if isChecked || fees != (store.RequestFees{}) {
 		location.Fees = &hopcopyv1.RequestFees{
 			ReadNanodollars: int64(fees.Read), WriteNanodollars: int64(fees.Write), KeyNanodollars: int64(fees.Key),
-			Checked: isChecked,
+			Checked: isChecked, ReplicationUsdPerGb: float64(fees.Replication),
 		}
 	}
 	return nil
@@ -153,8 +158,8 @@ func checkAccess(ctx context.Context, spec *hopcopyv1.JobSpec, location *hopcopy
 // AddOptionFees gives each destination of a valid spec that has no fees those that its options imply.
 func AddOptionFees(spec *hopcopyv1.JobSpec) {
 	for _, location := range spec.GetDestinations() {
-		options := location.GetOptions()
-		if remote.ExtractOptions(location).Fees != (store.RequestFees{}) ||
+		options, found := location.GetOptions(), remote.ExtractOptions(location).Fees
+		if found != (store.RequestFees{Replication: found.Replication}) ||
 			options.GetStorageClass()+options.GetEncryptionKey() == "" {
 			continue
 		}
@@ -162,6 +167,7 @@ func AddOptionFees(spec *hopcopyv1.JobSpec) {
 		fees := provider.Classes[options.GetStorageClass()].GetRequestFees()
 		location.Fees = &hopcopyv1.RequestFees{
 			ReadNanodollars: int64(fees.Read), WriteNanodollars: int64(fees.Write), Checked: location.GetFees().GetChecked(),
+			ReplicationUsdPerGb: float64(found.Replication),
 		}
 		if options.GetEncryptionKey() != "" && spec.GetDryRun() {
 			location.Fees.KeyNanodollars = int64(store.KeyFee)

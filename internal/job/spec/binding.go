@@ -12,8 +12,8 @@ import (
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 )
 
-// maxRequestFee, in nanodollars, keeps the sums of a quote from overflowing.
-const maxRequestFee = 1_000_000
+// maxRequestFee, in nanodollars, and maxReplicationPrice, in USD per GB, keep the sums of a quote from overflowing.
+const maxRequestFee, maxReplicationPrice = 1_000_000, 1
 
 // validateLocation keeps credentials out of the job's record. Its error does not repeat them.
 func validateLocation(location *hopcopyv1.Location) error {
@@ -30,6 +30,8 @@ func validateLocation(location *hopcopyv1.Location) error {
 		return fmt.Errorf("the remote of %q is not a name", url)
 	case min(fees.Read, fees.Write, fees.Key) < 0 || max(fees.Read, fees.Write, fees.Key) > maxRequestFee:
 		return fmt.Errorf("a fee of %q is outside 0 to %d nanodollars", url, maxRequestFee)
+	case !(fees.Replication >= 0 && fees.Replication <= maxReplicationPrice): // This also rejects NaN.
+		return fmt.Errorf("the replication_usd_per_gb of %q is outside 0 to %d", url, maxReplicationPrice)
 	}
 	resolved, err := provider.ResolveSettings(options.Settings)
 	if err == nil && resolved.StorageClass != options.Settings.StorageClass {

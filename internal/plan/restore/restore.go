@@ -27,6 +27,8 @@ const (
 type Needs struct {
 	Volumes []*hopcopyv1.ArchiveVolume
 	Tier    hopcopyv1.RestoreTier
+	// SourceFees may be nil.
+	SourceFees *hopcopyv1.RequestFees
 }
 
 func (n Needs) getPrice(volume *hopcopyv1.ArchiveVolume) store.RestorePrice {
@@ -34,7 +36,8 @@ func (n Needs) getPrice(volume *hopcopyv1.ArchiveVolume) store.RestorePrice {
 	if volume.Tier >= 0 && volume.Tier <= hopcopyv1.ArchiveTier(store.MaxArchive) {
 		archive = store.Archive(volume.Tier)
 	}
-	return archive.GetRestorePrice(n.Tier == hopcopyv1.RestoreTier_RESTORE_TIER_BULK)
+	return archive.GetRestorePrice(n.Tier == hopcopyv1.RestoreTier_RESTORE_TIER_BULK).
+		AddReplication(units.USDPerGB(n.SourceFees.GetReplicationUsdPerGb()))
 }
 
 func isUnrequested(volume *hopcopyv1.ArchiveVolume) bool {

@@ -22,6 +22,7 @@ func (r *Requester) addFees(current *attempt) store.Usage {
 	usage := current.request.Usage
 	usage.RetrievalFee += units.Money(usage.Reads)*r.fees.Read + units.Money(usage.Writes)*r.fees.Write
 	usage.RetrievalFee += r.defaultClass.priceRequests(r.selectDefaultClassUsage(current.request))
+	usage.RetrievalFee += r.getReplicationPrice().ComputeCost(usage.BytesWritten)
 	current.hasPaidKeyFee = current.request.HasContent && r.isKeyBilled.Load()
 	if current.hasPaidKeyFee {
 		usage.RetrievalFee += max(r.fees.Key, store.KeyFee)

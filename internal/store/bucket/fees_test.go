@@ -22,7 +22,7 @@ func TestEachRequestPaysTheFeeOfTheDefaultClassOnce(t *testing.T) {
 		t.Run(scheme, func(t *testing.T) {
 			b := openProxiedBucket(t, scheme, store.Options{})
 			b.SetHandler(func(e *bucketserver.Exchange) {
-				e.ForwardRequest()
+				forwardWithSKU(e, "Standard_LRS")
 				if e.Request.Method == http.MethodHead {
 					e.Header.Set("X-Ms-Access-Tier", "Cool")
 					e.Header.Set("X-Ms-Access-Tier-Inferred", "true")

@@ -27,6 +27,8 @@ type Request struct {
 	IsSlow bool
 	// HasContent means that the server encrypts or decrypts an object.
 	HasContent bool
+	// retryFee is added to each attempt that follows one that the provider may have billed.
+	retryFee units.Money
 }
 
 // DescribeRead returns a request that is billed as a read of size bytes of content.
@@ -37,7 +39,7 @@ func DescribeRead(name string, size units.Bytes) Request {
 // DescribeWrite returns a request without content that is billed as a write, as listings also are.
 func DescribeWrite(name string) Request { return Request{Name: name, Usage: store.Usage{Writes: 1}} }
 
-// DescribeAssembly returns a write whose content the server copies or concatenates.
+// DescribeAssembly returns a write whose content the server concatenates from staged parts.
 func DescribeAssembly(name string) Request {
 	return Request{Name: name, Usage: store.Usage{Writes: 1}, IsSlow: true}
 }
@@ -66,6 +68,7 @@ type Requester struct {
 	defaultClass                           defaultClassFees
 	clock                                  serverClock
 	trust                                  tls.Config
+	reportedReplicationPrice               atomic.Pointer[units.USDPerGB]
 	isKeyBilled, hasSucceeded              atomic.Bool
 	// checksPreconditions is true unless the server is known to apply the precondition of a write.
 	checksPreconditions atomic.Bool
@@ -224,6 +227,8 @@ type attemptHistory struct {
 	// stallTimeout is the last one that has expired.
 	stallTimeout time.Duration
 	hedgeCount   int
+	// mayBeBilled means that the last attempt was a write that the server may have applied.
+	mayBeBilled bool
 }
 
 func (r *Requester) runAttempt(
@@ -242,6 +247,9 @@ func (r *Requester) runAttempt(
 	health := &r.readHealth
 	if request.Usage.Writes > 0 {
 		health = &r.writeHealth
+	}
+	if history.mayBeBilled {
+		request.Usage.RetrievalFee += request.retryFee
 	}
 	current := &attempt{
 		request: request, credential: credential, hedgeCount: history.hedgeCount,
@@ -265,7 +273,8 @@ func (r *Requester) runAttempt(
 	if errors.Is(err, errStalled) {
 		history.stallTimeout = current.watchdog.getTimeout()
 	}
-	if isUnanswered, isTracked := ctx.Value(unansweredKey{}).(*atomic.Bool); isTracked && current.mayTakeEffect(err) {
+	history.mayBeBilled = current.mayTakeEffect(err)
+	if isUnanswered, isTracked := ctx.Value(unansweredKey{}).(*atomic.Bool); isTracked && history.mayBeBilled {
 		isUnanswered.Store(true)
 	}
 	slot.Release(errors.Is(err, ErrThrottled))

@@ -5,7 +5,10 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/base/units"
@@ -39,6 +42,9 @@ type objectRestorer struct {
 	root               *root
 	restorePermissions permissionNames
 	holdFee            func(context.Context, units.Money) (settle func(units.Money), _ error)
+	// canDeleteCopies is set once a probe has been deleted.
+	canDeleteCopies atomic.Bool
+	deletionProbes  singleflight.Group
 }
 
 // getCopyingRestorer returns nil unless the root's job has restored copies under names of their own.
@@ -85,9 +91,15 @@ func (r *objectRestorer) RestoreObject(ctx context.Context, object store.Object,
 	named := object
 	named.Key = r.root.prefix + object.Key
 	isOffline := object.Class == store.ClassOffline
-	fee := object.Archive.GetRestorePrice(terms.IsBulk).ComputeFee(1, object.Size, terms.Days, isOffline)
+	computeFee := func() units.Money {
+		price := object.Archive.GetRestorePrice(terms.IsBulk).AddReplication(r.root.requester.getReplicationPrice())
+		return price.ComputeFee(1, object.Size, terms.Days, isOffline)
+	}
 	if copier := r.root.getCopyingRestorer(); copier != nil && isOffline {
-		err = r.payForRequest(ctx, fee,
+		if err = r.prepareCopies(ctx, copier); err != nil {
+			return err
+		}
+		err = r.payForRequest(ctx, computeFee(),
 			func() error { return copier.StartRestoredCopy(ctx, named, r.root.formatRestoredCopyName(object)) })
 	} else if restorer, isInPlace := r.root.client.(InPlaceRestorer); isInPlace {
 		var expiry time.Time
@@ -96,11 +108,39 @@ func (r *objectRestorer) RestoreObject(ctx context.Context, object store.Object,
 		}
 		// A request may also shorten the lifetime of a copy, which another user may rely on.
 		if isOffline || !expiry.IsZero() && time.Until(expiry) < terms.HoldTime {
-			err = r.payForRequest(ctx, fee, func() error { return restorer.RestoreInPlace(ctx, named, terms) })
+			err = r.payForRequest(ctx, computeFee(), func() error { return restorer.RestoreInPlace(ctx, named, terms) })
 		}
 	}
 	if isConflict(err) {
 		return nil
+	}
+	return r.nameMissingPermission(err)
+}
+
+// prepareCopies reads the price of a copy. It returns store.ErrUnavailable unless the job can create and delete one.
+func (r *objectRestorer) prepareCopies(ctx context.Context, restorer CopyingRestorer) error {
+	if r.canDeleteCopies.Load() {
+		return nil
+	}
+	_, err := shareCall(ctx, &r.deletionProbes, func() (struct{}, error) {
+		// The name is outside the prefix of the copies, so that a probe which remains fails no cleanup.
+		name := r.root.getMetadataPrefix() + store.RestoredCopyPrefix + "probe-" + r.root.restoringJobID
+		_, err := r.root.client.PutObject(ctx, Target{Name: name}, nil)
+		if err == nil {
+			err = ignoreNotFound(r.root.client.DeleteObject(ctx, name, ""))
+		}
+		if err == nil {
+			err = restorer.DeletePreviousVersions(ctx, name)
+		}
+		if err == nil {
+			r.root.readReplicationPrice(ctx)
+			r.canDeleteCopies.Store(true)
+		}
+		return struct{}{}, err
+	})
+	if store.IsObjectError(err) { // It is not wrapped, because it concerns every key.
+		return fmt.Errorf("%w: an immutability policy or a legal hold would keep the restored copies in the source, "+
+			"where they are billed; rehydrate the blobs with Azure's tools instead: %s", store.ErrUnavailable, err.Error())
 	}
 	return r.nameMissingPermission(err)
 }

@@ -38,7 +38,9 @@ func TestRestoreFeeIsPaidOnceAndNotForARefusal(t *testing.T) {
 			})
 			var requestCount atomic.Int32
 			b.SetHandler(func(e *bucketserver.Exchange) {
-				if requestCount.Add(1) == 1 {
+				if test.scheme == "az" && !isServerSideCopy(e) {
+					forwardWithSKU(e, "Standard_LRS")
+				} else if requestCount.Add(1) == 1 {
 					e.RespondWithError(http.StatusInternalServerError, "InternalError", "")
 				} else {
 					e.RespondWithError(test.status, test.code, "")
@@ -51,4 +53,28 @@ func TestRestoreFeeIsPaidOnceAndNotForARefusal(t *testing.T) {
 			require.InDelta(t, test.expectedFeeUSD, paid.USD(), 1e-8)
 		})
 	}
+}
+
+func TestNoRestoredCopyIsCreatedWhereItCannotBeDeleted(t *testing.T) {
+	b := openProxiedBucket(t, "az", store.Options{IsSource: true, RestoringJobID: "job"})
+	var copyCount atomic.Int32
+	b.SetHandler(func(e *bucketserver.Exchange) {
+		switch {
+		case isServerSideCopy(e):
+			copyCount.Add(1)
+			e.Status = http.StatusAccepted
+		case e.Request.Method == http.MethodDelete:
+			e.RespondWithError(http.StatusConflict, "BlobImmutableDueToPolicy", "")
+		default:
+			e.ForwardRequest()
+		}
+	})
+	restorer := b.store.(store.Restorer)
+	object := store.Object{Key: "key", Size: units.GB, Version: "tag", Class: store.ClassOffline, Archive: store.ArchiveAzure}
+	err := restorer.RestoreObject(t.Context(), object, store.RestoreTerms{Days: 1})
+	require.ErrorIs(t, err, store.ErrUnavailable)
+	require.ErrorContains(t, err, "immutability policy")
+	require.False(t, store.IsObjectError(err))
+	require.Zero(t, copyCount.Load())
+	require.NoError(t, restorer.DeleteRestoredCopies(t.Context()))
 }

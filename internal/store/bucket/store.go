@@ -47,7 +47,9 @@ type Store struct {
 	server     *serverCheck
 	// needsDefaultClass is true until a writer has shown the default class of a destination whose fees may omit it.
 	needsDefaultClass atomic.Bool
-	bucketName        string
+	// isUnchecked is store.Options.IsUnchecked.
+	isUnchecked bool
+	bucketName  string
 	// sharesClient is true if the connections belong to store.Options.Sibling.
 	sharesClient bool
 }
@@ -139,6 +141,7 @@ func newPrefixStore(
 	s.listPolicyRequirements = provider.ListPolicyRequirements
 	s.bucketName = bucketName
 	s.holdFee = options.HoldFee
+	s.isUnchecked = options.IsUnchecked
 	s.mayBeArchived = options.IsDestination
 	s.faults.timeout = options.OutageTimeout
 	s.isConsumable = options.IsSentinel
@@ -189,6 +192,12 @@ func (s *Store) OpenWriter(ctx context.Context, jobID, gatewayID string) (store.
 			func() error { return s.checkUnfinished(ctx, jobID, fence) },
 			func() error { return s.deletions.refreshRecords(ctx, time.Now()) },
 			func() error { return s.readDefaultClass(ctx, fence) },
+			func() error {
+				if s.isUnchecked {
+					s.ReadReplicationPrice(ctx)
+				}
+				return nil
+			},
 		)
 	}
 	if err != nil {

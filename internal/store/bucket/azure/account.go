@@ -17,6 +17,7 @@ import (
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/blob"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/container"
 
+	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/bucket"
 	"github.com/hopcopy/hopcopy/internal/store/bucketusage"
@@ -80,13 +81,39 @@ func newClient(_ context.Context, bucketName string, initial store.Credential, r
 	}, err
 }
 
+// readAccount keeps its result in c.account.
+func (c *client) readAccount(ctx context.Context) (container.GetAccountInfoResponse, error) {
+	account, err := bucket.SendRequest(ctx, c.requester, bucket.DescribeRead(c.containerName, 0),
+		func(ctx context.Context) (container.GetAccountInfoResponse, error) {
+			return c.api.GetAccountInfo(ctx, nil)
+		})
+	if err == nil {
+		c.account.Store(&account)
+	}
+	return account, err
+}
+
 // HasHierarchicalNamespace implements bucket.NamespaceReporter.
 func (c *client) HasHierarchicalNamespace(ctx context.Context) (bool, error) {
-	return bucket.SendRequest(ctx, c.requester, bucket.DescribeRead(c.containerName, 0),
-		func(ctx context.Context) (bool, error) {
-			account, err := c.api.GetAccountInfo(ctx, nil)
-			return bucket.Dereference(account.IsHierarchicalNamespaceEnabled), err
-		})
+	account, err := c.readAccount(ctx)
+	return bucket.Dereference(account.IsHierarchicalNamespaceEnabled), err
+}
+
+// geoReplicationPrice is the list price in Europe and North America.
+const geoReplicationPrice units.USDPerGB = 0.02
+
+// ReadReplicationPrice implements bucket.ReplicationReporter. The geo-redundant SKUs end in GRS or GZRS.
+func (c *client) ReadReplicationPrice(ctx context.Context) units.USDPerGB {
+	if c.account.Load() == nil {
+		if _, err := c.readAccount(ctx); err != nil {
+			return geoReplicationPrice
+		}
+	}
+	sku := string(bucket.Dereference(c.account.Load().SKUName))
+	if strings.HasSuffix(sku, "GRS") || strings.HasSuffix(sku, "GZRS") {
+		return geoReplicationPrice
+	}
+	return 0
 }
 
 // LocateBucket asks Resource Manager, because the Blob service does not report an account's region.

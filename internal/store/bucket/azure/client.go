@@ -7,6 +7,7 @@ import (
 	"hash"
 	"net/http"
 	"sync"
+	"sync/atomic"
 
 	"github.com/Azure/azure-sdk-for-go/sdk/azcore"
 	"github.com/Azure/azure-sdk-for-go/sdk/azcore/policy"
@@ -36,6 +37,7 @@ type client struct {
 	// startFromSupport maps each prefix whose listing had several pages to the result of probeStartFrom.
 	startFromSupport sync.Map
 	discardMutex     concurrent.IOMutex
+	account          atomic.Pointer[container.GetAccountInfoResponse]
 }
 
 func encodeConditions(precondition store.Version) *blob.AccessConditions {

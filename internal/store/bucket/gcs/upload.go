@@ -40,17 +40,12 @@ const (
 	hoursPerMonth          = 730
 )
 
-// earlyDeletionPrices holds the price of each class's minimum storage duration in the most expensive single region.
-var earlyDeletionPrices = map[store.StorageClass]units.USDPerGB{
-	store.ClassInfrequent: 0.02, store.ClassColdline: 0.021, store.ClassOnlineArchive: 0.036,
-}
-
 // GetImplicitUploadID implements bucket.ImplicitUploader.
 func (c *client) GetImplicitUploadID() string { return uploadID }
 
 // GetDeletionPrice implements bucket.ImplicitUploader.
 func (c *client) GetDeletionPrice(class store.StorageClass) units.USDPerGB {
-	return earlyDeletionPrices[class] +
+	return class.GetEarlyDeletionPrice() +
 		maxMonthlyStoragePrice*units.USDPerGB(c.softDeleteRetention.Hours()/hoursPerMonth)
 }
 

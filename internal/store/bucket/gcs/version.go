@@ -25,7 +25,7 @@ func (c *client) ChangeVersion(ctx context.Context, object store.Object) (versio
 	case len(current.Acl) == 0 && !c.hasUniformAccess: // An ACL has at least its owner.
 		return "", &store.ObjectError{Key: object.Key, Err: errors.New("the credentials may not read the object's ACL")}
 	default:
-		version, err = c.rewriteObject(ctx, current)
+		version, err = c.rewriteObject(ctx, object, current)
 	}
 	if errors.Is(err, bucket.ErrDenied) {
 		return "", &store.ObjectError{Key: object.Key, Err: err}
@@ -33,7 +33,12 @@ func (c *client) ChangeVersion(ctx context.Context, object store.Object) (versio
 	return version, err
 }
 
-func (c *client) rewriteObject(ctx context.Context, current *storage.Object) (store.Version, error) {
+func (c *client) rewriteObject(ctx context.Context, object store.Object, current *storage.Object,
+) (store.Version, error) {
+	paidCopy, err := c.requester.PayForCopy(ctx, object, c.GetDeletionPrice(object.Class))
+	if err != nil {
+		return "", err
+	}
 	properties := &storage.Object{
 		CacheControl: current.CacheControl, ContentDisposition: current.ContentDisposition,
 		ContentEncoding: current.ContentEncoding, ContentLanguage: current.ContentLanguage, ContentType: current.ContentType,
@@ -50,7 +55,7 @@ func (c *client) rewriteObject(ctx context.Context, current *storage.Object) (st
 		call.DestinationKmsKeyName(key)
 	}
 	for {
-		response, err := bucket.SendRequest(ctx, c.requester, bucket.DescribeAssembly(current.Name),
+		response, err := bucket.SendRequest(ctx, c.requester, paidCopy.DescribeRequest(object.Size),
 			func(ctx context.Context) (*storage.RewriteResponse, error) { return call.Context(ctx).Do() })
 		if err != nil || response.Done {
 			return store.Version(describeObject(bucket.Dereference(response).Resource).Tag), err

@@ -24,13 +24,17 @@ const (
 // its division, and that of a multipart object ends in "-PART_COUNT".
 func (c *client) ChangeVersion(ctx context.Context, object store.Object) (version store.Version, err error) {
 	properties, err := c.readProperties(ctx, object)
+	var paidCopy bucket.PaidCopy
+	if err == nil {
+		paidCopy, err = c.requester.PayForCopy(ctx, object, object.Class.GetEarlyDeletionPrice())
+	}
 	partCount := int(object.Size/maxCopyPartSize) + 1
 	switch {
 	case err != nil:
 	case !strings.HasSuffix(string(object.Version), fmt.Sprint("-", partCount)):
-		version, err = c.copyInParts(ctx, object, partCount, properties)
+		version, err = c.copyInParts(ctx, object, paidCopy, partCount, properties)
 	case object.Size >= 2*minPartSize:
-		version, err = c.copyInParts(ctx, object, partCount+1, properties)
+		version, err = c.copyInParts(ctx, object, paidCopy, partCount+1, properties)
 	default:
 		version, err = c.rewriteObject(ctx, object, properties)
 	}
@@ -62,7 +66,8 @@ func (c *client) formatCopySource(name string) *string {
 	return new(prefix + strings.NewReplacer("+", "%20", "%2F", "/").Replace(url.QueryEscape(name)))
 }
 
-func (c *client) copyInParts(ctx context.Context, object store.Object, partCount int, properties map[string]string,
+func (c *client) copyInParts(
+	ctx context.Context, object store.Object, paidCopy bucket.PaidCopy, partCount int, properties map[string]string,
 ) (version store.Version, err error) {
 	upload := bucket.Upload{Target: bucket.Target{Name: object.Key, Precondition: object.Version}}
 	upload.ID, _, err = c.startUpload(ctx, s3.CreateMultipartUploadInput{Key: &object.Key}, setHeaders(properties))
@@ -75,7 +80,7 @@ func (c *client) copyInParts(ctx context.Context, object store.Object, partCount
 		indexes[index] = index
 	}
 	err = bucket.VisitConcurrently(ctx, indexes, func(ctx context.Context, index int) (err error) {
-		parts[index], err = c.copyPart(ctx, upload, object.Size, index, partCount)
+		parts[index], err = c.copyPart(ctx, upload, paidCopy, object.Size, index, partCount)
 		return err
 	})
 	if err == nil {
@@ -91,12 +96,12 @@ func (c *client) copyInParts(ctx context.Context, object store.Object, partCount
 
 // copyPart stages one of partCount equal ranges of the object that upload replaces.
 func (c *client) copyPart(
-	ctx context.Context, upload bucket.Upload, size units.Bytes, index, partCount int,
+	ctx context.Context, upload bucket.Upload, paidCopy bucket.PaidCopy, size units.Bytes, index, partCount int,
 ) (bucket.StagedPart, error) {
 	ifMatch, _ := bucket.FormatConditions(upload.Precondition)
 	start := size * units.Bytes(index) / units.Bytes(partCount)
 	end := size * units.Bytes(index+1) / units.Bytes(partCount)
-	output, err := bucket.SendRequest(ctx, c.requester, bucket.DescribeAssembly(upload.Name),
+	output, err := bucket.SendRequest(ctx, c.requester, paidCopy.DescribeRequest(end-start),
 		func(ctx context.Context) (*s3.UploadPartCopyOutput, error) {
 			return c.api.UploadPartCopy(ctx, &s3.UploadPartCopyInput{
 				Bucket: c.bucketName, Key: &upload.Name, UploadId: &upload.ID, PartNumber: new(int32(index + 1)),
