@@ -81,6 +81,8 @@ type Dataset struct {
 	FinishOutageMask uint32
 	// ListingStepCost is the price of the store requests of one step of a listing, and FinishCost of a finish task.
 	ListingStepCost, FinishCost units.Money
+	// AreRestoredCopiesDeleted is set by a DeleteRestoredCopiesTask.
+	AreRestoredCopiesDeleted bool
 	// ReportsSamples makes the listing report a StoreSample of each store.
 	ReportsSamples bool
 	// IsStalled blocks all reads of the source.

@@ -324,6 +324,9 @@ func (g *Gateway) advanceTask(task *Task) *wire.TaskResult {
 	switch {
 	case task.GetStoreProbe() != nil && failingMask == 0:
 		return &wire.TaskResult{}
+	case task.GetDeleteRestoredCopies() != nil:
+		g.data.AreRestoredCopiesDeleted = true
+		return &wire.TaskResult{}
 	case task.check != nil:
 		return g.advanceCheck(task)
 	case task.GetFinish() != nil:

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
@@ -13,6 +14,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/status"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/storage"
 	"github.com/hopcopy/hopcopy/internal/plan/quote"
+	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
 // floorTolerance is the lateness that a projection cannot resolve.
@@ -238,7 +240,20 @@ func stopStarvedJob(j *job) {
 	default:
 		j.pause(causeCap, fmt.Sprintf("the cap of %v is exhausted%s", j.cap.GetAmount(), describeCostlyOutage(j)))
 		j.record.RequiredBudget = int64(j.cap.GetAmount() - j.ledger.Settled())
+		j.record.OutageBudget += int64(sumBlockedFees(j))
 	}
+}
+
+// sumBlockedFees returns what the gateways without a segment wait for in the destination regions, which no plan has if
+// it is the fee of a fence.
+func sumBlockedFees(j *job) (total units.Money) {
+	for _, g := range j.fleet.Gateways() {
+		hasSegment := slices.ContainsFunc(g.Record.Tasks, func(task *wire.Task) bool { return task.GetSegment() != nil })
+		if !hasSegment && slices.Contains(j.getSpec().ListDestinationRegions(), g.Region) {
+			total += units.Money(g.Record.Counters.GetBlocked())
+		}
+	}
+	return total
 }
 
 // stopStarvedListing refuses a job whose cap does not cover its first listing. It pauses one that cannot pay for the

@@ -16,6 +16,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/replan"
 	"github.com/hopcopy/hopcopy/internal/plan/quote"
 	"github.com/hopcopy/hopcopy/internal/plan/restore"
+	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 )
 
@@ -27,7 +28,10 @@ import (
 const awaitedCostMargin = 1.1
 
 func getRestoreNeeds(j *job) restore.Needs {
-	return restore.Needs{Volumes: j.progress.Pass.GetArchives(), Tier: j.getSpec().GetSelection().GetRestoreTier()}
+	return restore.Needs{
+		Volumes: j.progress.Pass.GetArchives(), Tier: j.getSpec().GetSelection().GetRestoreTier(),
+		SourceFees: j.getSpec().GetSource().GetFees(),
+	}
 }
 
 // isQuotingRestores reports whether the segments of the pass have objects that may not be readable.
@@ -179,7 +183,20 @@ func hasRestoredCopies(j *job) bool {
 		storeurl.GetFeatures(j.getSpec().Source.Url).RestoresByCopying
 }
 
-// deleteRestoredCopies follows the finish of all destinations, after which no pass can need the copies.
+// mayDeleteRestoredCopies reports whether no pass can need the copies. A cleanup waits for no destination.
+func mayDeleteRestoredCopies(j *job) bool {
+	return hasRestoredCopies(j) && (j.isCleaningUp() || j.record.FinishedMask == j.getSpec().ComputeFullMask())
+}
+
+// reportRestoredCopies names, in the reason of a job that ends, the copies that its cleanup could not delete.
+func reportRestoredCopies(j *job) {
+	if hasRestoredCopies(j) {
+		j.record.Job.Reason += fmt.Sprintf("; restored copies may remain in the source, and are billed until you "+
+			"delete %s/%s%s-*", store.MetadataDirectory, store.RestoredCopyPrefix, j.id)
+	}
+}
+
+// deleteRestoredCopies follows the finish of all destinations.
 func deleteRestoredCopies(j *job) {
 	j.controller.runLoop()
 	fleet.ReleaseSuspects(j.fleet, holdsTasks)

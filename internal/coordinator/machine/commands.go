@@ -192,16 +192,16 @@ func (j *job) resume(spec *hopcopyv1.JobSpec) error {
 	areSuppliersChanged := !slices.EqualFunc(spec.Destinations, j.getSpec().Destinations,
 		func(a, b *hopcopyv1.Location) bool { return a.Supplies == b.Supplies })
 	previousCap := j.cap.GetAmount()
-	j.cap.Renew(spec.MaxCostNanodollars)
-	j.cap.ReserveBudget(j.AddEvent)
-	if j.cap.GetAmount() > previousCap {
-		j.record.ListsAllDestinations = false // The cap may now pay for serving the reachable destinations first.
-	}
-	if isSpecChanged {
+	if isSpecChanged { // The spec decides what the job reserves of the monthly budget.
 		j.record.Job.Spec = spec
 		j.record.IsFloorMissed = false
 		j.controller.planner.Invalidate("the constraints changed")
 		j.controller.isStale = true
+	}
+	j.cap.Renew(spec.MaxCostNanodollars)
+	j.cap.ReserveBudget(j.AddEvent)
+	if j.cap.GetAmount() > previousCap {
+		j.record.ListsAllDestinations = false // The cap may now pay for serving the reachable destinations first.
 	}
 	switch {
 	case j.isIdle():

@@ -321,15 +321,16 @@ func (c *controller) chooseTargets() map[string]int {
 // A cleanup, which ends at a timeout, first serves the regions that have a VM.
 func chooseFinishTargets(j *job) map[string]int {
 	targets := map[string]int{}
-	if hasRestoredCopies(j) && j.record.FinishedMask == j.getSpec().ComputeFullMask() {
-		return map[string]int{j.getSpec().Source.Region: 1}
+	if mayDeleteRestoredCopies(j) {
+		targets[j.getSpec().Source.Region] = 1
+	}
+	for index, region := range j.getSpec().ListDestinationRegions() {
+		if j.record.FinishedMask&(1<<index) == 0 {
+			targets[region] = 1
+		}
 	}
 	availableTargets := map[string]int{}
-	for index, region := range j.getSpec().ListDestinationRegions() {
-		if j.record.FinishedMask&(1<<index) != 0 {
-			continue
-		}
-		targets[region] = 1
+	for region := range targets {
 		if j.fleet.CountRented(region)+countAvailableVMs(j, region) > 0 {
 			availableTargets[region] = 1
 		}

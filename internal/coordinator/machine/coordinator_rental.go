@@ -89,7 +89,17 @@ func reportTakeover(j *job) {
 	j.AddEvent(kind, "%s", takeover.Message)
 }
 
-// applyCoordinatorRental charges a rented coordinator to its first job and a standby to the job that it names.
+// isKeepingCoordinatorIdle reports whether a rented coordinator runs only for jobs that, like j, wait for another job.
+// It is false until the coordinator is paid for, if j can pay.
+func isKeepingCoordinatorIdle(j *job) bool {
+	rental := j.cluster.config.Rental.Coordinator
+	isPaymentDue := rental.Cost > 0 && rental.Cost <= j.budget.ComputeUnspent() && !isVMPaid(j.cluster, rental.Name)
+	return rental.Name != "" && !isPaymentDue && !slices.ContainsFunc(j.cluster.jobs, func(other *job) bool {
+		return !other.isIdle() && other.record.Job.AwaitedJobId == ""
+	})
+}
+
+// applyCoordinatorRental charges a rented coordinator and a standby to the jobs that they name.
 // It pauses every job before the last of their VMs ends.
 func applyCoordinatorRental(j *job) {
 	rental := j.cluster.config.Rental.Coordinator
@@ -100,7 +110,7 @@ func applyCoordinatorRental(j *job) {
 	if j.isWorking() && !now.Before(rental.PauseTime) {
 		j.pause(causeOther, "the coordinator's prepaid time or its credentials are about to end; run the same command again")
 	}
-	if rental.Cost > 0 {
+	if payer := j.cluster.jobsByID[rental.PayerID]; rental.Cost > 0 && (payer == nil || payer == j || payer.isIdle()) {
 		chargeCoordinator(j, rental.Name, rental.Cost, rental.EndTime)
 	}
 	standby := rental.Standby
@@ -115,12 +125,7 @@ func applyCoordinatorRental(j *job) {
 
 // chargeCoordinator adds the VM with name to the bill of j, unless a job has paid for it or j cannot yet.
 func chargeCoordinator(j *job, name string, cost units.Money, billingEnd time.Time) {
-	hasPaid := func(other *job) bool {
-		return slices.ContainsFunc(other.record.Job.GetBill().GetVms(), func(charge *hopcopyv1.VMCharge) bool {
-			return charge.Region == name
-		})
-	}
-	if hasPaid(j) || slices.ContainsFunc(j.cluster.jobs, hasPaid) || !j.budget.ChargeCost(cost) {
+	if j.hasPaidForVM(name) || isVMPaid(j.cluster, name) || !j.budget.ChargeCost(cost) {
 		return
 	}
 	j.cap.CarryCost(cost, j.cluster.clock.Now(), billingEnd)
@@ -128,4 +133,14 @@ func chargeCoordinator(j *job, name string, cost units.Money, billingEnd time.Ti
 	bill.Vms = append(bill.Vms, &hopcopyv1.VMCharge{Region: name, Nanodollars: int64(cost)})
 	slices.SortFunc(bill.Vms, func(a, b *hopcopyv1.VMCharge) int { return strings.Compare(a.Region, b.Region) })
 	j.markRecordChanged()
+}
+
+func (j *job) hasPaidForVM(name string) bool {
+	return slices.ContainsFunc(j.record.Job.GetBill().GetVms(), func(charge *hopcopyv1.VMCharge) bool {
+		return charge.Region == name
+	})
+}
+
+func isVMPaid(c *cluster, name string) bool {
+	return slices.ContainsFunc(c.jobs, func(j *job) bool { return j.hasPaidForVM(name) })
 }

@@ -105,6 +105,9 @@ func (j *job) advanceFinish() {
 	// The tasks wait until the work store records the outcome, so that no rollback continues a fenced pass.
 	if !isRepeating && j.checkpoint.Durable.Outcome == record.Outcome {
 		dispatch.AssignFinishTasks(j.dispatcher, record.FinishedMask, kind)
+		if mayDeleteRestoredCopies(j) {
+			dispatch.AssignCopyDeletion(j.dispatcher)
+		}
 	}
 }
 
@@ -162,6 +165,7 @@ func (j *job) advanceRelease() {
 		record.OutageBudget = 0
 	}
 	if record.Outcome.IsTerminal() {
+		reportRestoredCopies(j)
 		discardSegments(j)
 		record.JobKey = nil
 		record.FencedGateways, record.LostWriters = nil, nil

@@ -25,6 +25,8 @@ func waitForRange(j *job) bool {
 			view.WaitEndTime = timestamppb.New(j.cluster.clock.Now())
 			j.phaseStart = j.cluster.clock.Now()
 			j.dispatcher.RecordProgress()
+			j.cap.Renew(nil) // A waiting job has no reservation.
+			j.cap.ReserveBudget(j.AddEvent)
 		}
 		j.markRecordChanged()
 	}
@@ -34,6 +36,10 @@ func waitForRange(j *job) bool {
 	reason := fmt.Sprintf("waiting for job %s, which has some of the same keys in a destination", owner.Id)
 	if owner.State == statePaused {
 		reason += ", and is paused; resume or cancel it"
+		if isKeepingCoordinatorIdle(j) {
+			j.pause(causeOther, reason+", and then resume this job, whose wait would pay for rented coordinators")
+			return true
+		}
 	}
 	j.outages.SetVMReason("", reason)
 	j.phaseStart = j.cluster.clock.Now()

@@ -3,6 +3,7 @@ package machine
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -183,6 +184,9 @@ func applyWorkStoreLoss(j *job) {
 	// A resume since the backup may have undone the monthly budget's lowering.
 	maxCost := j.cap.GetCeiling()
 	if j.cap.IsSet() && maxCost > j.ledger.Committed() {
+		// A job that the records show as paused in an earlier month may have been resumed in that of the declaration.
+		j.cap.CarryCost(maxCost-j.ledger.Committed(), status.GetActivityEnd(j.record, j.cluster.clock.Now()),
+			time.Unix(0, lossUnixNanos))
 		j.ledger.WithholdUpTo(maxCost)
 		j.AddEvent("recovered", "the work store was lost or restored, so the job may have spent its cap of %v", maxCost)
 	}

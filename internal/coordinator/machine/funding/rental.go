@@ -42,6 +42,8 @@ type CoordinatorRental struct {
 	// Name stands for the region in the job's bill.
 	Name string
 	Cost units.Money
+	// PayerID is the job for whose cap the VM was rented, or empty for a new job. While it is active, no other job pays.
+	PayerID string
 	// StartTime precedes every spend limit record that this coordinator and its predecessors issue.
 	StartTime time.Time
 	// PauseTime leaves the jobs enough time to release their gateways.

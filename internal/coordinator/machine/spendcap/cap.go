@@ -54,10 +54,11 @@ func (c *Cap) IsSet() bool {
 	return c.record.Job.Spec.MaxCostNanodollars != nil || c.getStoredAmount() > 0
 }
 
-// isReserved is false for a job that only lists, or reserves only its quote. Such a job draws on what the other jobs'
-// reservations leave.
+// isReserved is false for a job that only lists, reserves only its quote, or waits for another job's keys. Such a job
+// draws on what the other jobs' reservations leave.
 func (c *Cap) isReserved() bool {
-	return c.IsSet() && !c.record.Job.Spec.DryRun && !c.record.Job.Spec.ReservesQuote
+	job := c.record.Job
+	return c.IsSet() && !job.Spec.DryRun && !job.Spec.ReservesQuote && job.AwaitedJobId == ""
 }
 
 // ReserveQuote keeps the monthly budget for a total spend of amount, as far as GetAmount allows. It has no effect on a
