@@ -51,7 +51,7 @@ func (h *host) GetRental() funding.CoordinatorRental {
 		Name: content.Name, Cost: content.PrepaidCost, StartTime: content.RentalStartTime, PauseTime: h.computePauseTime(),
 		EndTime: content.TerminationTime.Add(cloud.DefaultShutdownTime), ComputeNextCost: content.Settings.computeNextCost,
 		ExternalSpend: content.ExternalSpend, ExternalEndedJobIDs: content.ExternalEndedJobIDs,
-		WorkStoreURLs: content.Settings.ListWorkStoreURLs(), PendingEvents: content.PendingEvents,
+		WorkStoreURLs: content.Settings.ListWorkStoreURLs(), PendingEvents: content.PendingEvents, PayerID: content.PayerID,
 		WaitPrice: content.Settings.computeWaitPrice(), Standby: h.keeper.getStatus().charge, Takeover: h.takeover,
 	}
 }

@@ -60,7 +60,9 @@ type launchConfig struct {
 	// ClientID is the first client that is attached.
 	ClientID string
 	tenure
-	PrepaidCost  units.Money
+	PrepaidCost units.Money
+	// PayerID is funding.CoordinatorRental.PayerID.
+	PayerID      string
 	AuthorityPEM []byte
 	ProfileFiles map[string][]byte
 	Credentials  credentialSet

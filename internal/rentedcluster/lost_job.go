@@ -87,11 +87,7 @@ func (c *Cluster) forfeitLimitRecord(limitRecord *wire.SpendLimitRecord, bill *h
 	for _, spent := range job.MonthlySpentNanodollars {
 		unattributed -= spent
 	}
-	limitRecordTime := time.Now()
-	if elapsed := units.ConvertSeconds(job.ElapsedSeconds); job.SubmitTime != nil &&
-		job.SubmitTime.AsTime().Add(elapsed).Before(limitRecordTime) {
-		limitRecordTime = job.SubmitTime.AsTime().Add(elapsed)
-	}
+	limitRecordTime := getLimitRecordTime(job)
 	month := hopcopyv1.FormatMonth(limitRecordTime)
 	job.MonthlySpentNanodollars[month] += unattributed
 	pricing := funding.RentalPricing{Lease: c.Lease}
@@ -103,6 +99,15 @@ func (c *Cluster) forfeitLimitRecord(limitRecord *wire.SpendLimitRecord, bill *h
 		}
 		job.MonthlyCarriedNanodollars[nextMonth] += unattributed
 	}
+}
+
+// getLimitRecordTime returns when the limit record that holds job was issued, or the present time if that is earlier.
+func getLimitRecordTime(job *hopcopyv1.Job) time.Time {
+	issueTime := job.GetSubmitTime().AsTime().Add(units.ConvertSeconds(job.ElapsedSeconds))
+	if job.SubmitTime == nil || issueTime.After(time.Now()) {
+		return time.Now()
+	}
+	return issueTime
 }
 
 // computeRequiredCost returns a cap that finishes the lost job of limitRecord, or zero if its profile is not available.

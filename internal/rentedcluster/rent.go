@@ -196,7 +196,7 @@ func (c *Cluster) rentCoordinator(
 		PrepaidCost: record.UnpaidCost + computeRentalCost(lifetime), ClientID: c.clientID,
 		Supervision: c.Supervision, ExternalSpend: jobs.sumMonthlySpend(region), WorkStore: WorkStore{Region: region},
 		ProfileFiles: resolved.files, PendingEvents: record.groupPendingEvents(),
-		LostName: order.lost.Name, RentalStartTime: order.lost.StartTime,
+		LostName: order.lost.Name, RentalStartTime: order.lost.StartTime, PayerID: unfinished.GetId(),
 	}
 	binary, err := cloud.LoadBinary(c.GatewayBinary)
 	if err != nil {

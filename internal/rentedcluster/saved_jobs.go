@@ -110,7 +110,8 @@ func (c *Cluster) readJobs(ctx context.Context, url string, history *savedHistor
 	}
 	limitRecords, markErr := coordinator.ReadLimitRecords(ctx, url)
 	encoded, err := readWorkFile(ctx, url, jobsName)
-	if err := cmp.Or(markErr, err); err != nil {
+	lossUnixNanos, lossErr := readDeclaredLoss(ctx, url)
+	if err := cmp.Or(markErr, err, lossErr); err != nil {
 		return err
 	}
 	var detailed hopcopyv1.ListJobsResponse
@@ -118,8 +119,12 @@ func (c *Cluster) readJobs(ctx context.Context, url string, history *savedHistor
 	for _, limitRecord := range limitRecords {
 		job, pending := limitRecord.GetJob(), limitRecord.GetPendingNotifications()
 		saved := SavedJobs(detailed.Jobs).findJob(job.GetId())
+		isCapForfeited := applyDeclaredLoss(limitRecord, lossUnixNanos)
 		if job.GetState().IsActive() {
 			c.stopLostJob(ctx, limitRecord, saved)
+		} else if isCapForfeited {
+			c.forfeitLimitRecord(limitRecord, cmp.Or(job.GetBill(), &hopcopyv1.Bill{}))
+			job.RequiredCostNanodollars = int64(c.computeRequiredCost(ctx, limitRecord))
 		} else if saved != nil && saved.State == job.State && saved.SpentNanodollars >= job.SpentNanodollars {
 			job = saved
 			// The limit record may precede the last deliveries.

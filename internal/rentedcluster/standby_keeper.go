@@ -156,13 +156,17 @@ func (k *standbyKeeper) run(ctx context.Context) (lastName string) {
 		vm, ended, err := k.startStandby(ctx, name, paid)
 		if errors.Is(err, provision.ErrNoCapacity) {
 			k.credit.addAmount(computeRentalCost(paid.Lifetime), paid.TerminationTime)
-		} else if lastName = name; vm.Name != "" { // Otherwise the provider may still create it.
-			refundTime = paid.TerminationTime
+		} else {
+			lastName, refundTime = name, paid.TerminationTime
 		}
 		if err != nil {
 			h.logger.Warn("renting a standby failed", "name", name, "error", err)
 			k.setPendingTimeout(0)
 			delay = delays.NextBackOff()
+			// The deletion that precedes the refund must find a VM that the provider creates late.
+			if lastName != "" && vm.Name == "" && concurrent.Sleep(ctx, cloud.VisibilityTimeout) != nil {
+				break
+			}
 			continue
 		}
 		startTime := time.Now()

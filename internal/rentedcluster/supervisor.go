@@ -119,12 +119,13 @@ func (s *supervisor) findCharge(name string) (_ units.Money, isBilled bool) {
 	return 0, false
 }
 
-// findPayer returns the active job with the most unspent cap, or nil. It returns none before the rental is paid for.
+// findPayer returns the active job with the most unspent cap that waits for no other job, or nil. It returns none
+// before the rental is paid for.
 func (s *supervisor) findPayer() (payer *hopcopyv1.Job) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, job := range s.lastJobs {
-		if s.isPaymentRecorded && job.GetState().IsActive() &&
+		if s.isPaymentRecorded && job.GetState().IsActive() && job.GetAwaitedJobId() == "" &&
 			(payer == nil || computeUnspentCap(job) > computeUnspentCap(payer)) {
 			payer = job
 		}

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// visibilityTimeout is how long a provider's eventually consistent listing may lag a start or a deletion.
-	visibilityTimeout = time.Minute
+	// VisibilityTimeout is how long a provider's eventually consistent listing may lag a start or a deletion.
+	VisibilityTimeout = time.Minute
 	// recordRetention is how long the region of an unlisted VM is kept for a stop.
 	recordRetention = 10 * time.Minute
 	quotaInterval   = 10 * time.Minute
@@ -88,7 +88,7 @@ func (i *inventory) applyListing(vms []VM, failedRegions []string) {
 		}
 		if age := time.Since(record.updateTime); age > recordRetention {
 			delete(i.vms, gatewayID)
-		} else if record.state == vmListed || age > visibilityTimeout {
+		} else if record.state == vmListed || age > VisibilityTimeout {
 			record.state = vmUnlisted
 			i.vms[gatewayID] = record
 		}
