@@ -120,12 +120,13 @@ func (c *Cluster) readJobs(ctx context.Context, url string, history *savedHistor
 		job, pending := limitRecord.GetJob(), limitRecord.GetPendingNotifications()
 		saved := SavedJobs(detailed.Jobs).findJob(job.GetId())
 		isCapForfeited := applyDeclaredLoss(limitRecord, lossUnixNanos)
-		if job.GetState().IsActive() {
+		switch {
+		case job.GetState().IsActive():
 			c.stopLostJob(ctx, limitRecord, saved)
-		} else if isCapForfeited {
+		case isCapForfeited:
 			c.forfeitLimitRecord(limitRecord, cmp.Or(job.GetBill(), &hopcopyv1.Bill{}))
 			job.RequiredCostNanodollars = int64(c.computeRequiredCost(ctx, limitRecord))
-		} else if saved != nil && saved.State == job.State && saved.SpentNanodollars >= job.SpentNanodollars {
+		case saved != nil && saved.State == job.State && saved.SpentNanodollars >= job.SpentNanodollars:
 			job = saved
 			// The limit record may precede the last deliveries.
 			pending = pending[max(len(pending)-int(job.GetPendingNotificationCount()), 0):]

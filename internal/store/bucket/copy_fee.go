@@ -15,7 +15,8 @@ type PaidCopy struct{ object store.Object }
 // incomplete copy.
 func (r *Requester) PayForCopy(ctx context.Context, object store.Object, deletionPrice units.USDPerGB,
 ) (PaidCopy, error) {
-	fee := object.Class.ComputeRetrievalFee(0, object.Size) + (deletionPrice + r.getReplicationPrice()).ComputeCost(object.Size)
+	fee := object.Class.ComputeRetrievalFee(0, object.Size)
+	fee += (deletionPrice + r.getReplicationPrice()).ComputeCost(object.Size)
 	return PaidCopy{object}, r.admit.AdmitUsage(ctx, store.Usage{RetrievalFee: fee})
 }
 

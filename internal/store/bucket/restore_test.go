@@ -38,11 +38,12 @@ func TestRestoreFeeIsPaidOnceAndNotForARefusal(t *testing.T) {
 			})
 			var requestCount atomic.Int32
 			b.SetHandler(func(e *bucketserver.Exchange) {
-				if test.scheme == "az" && !isServerSideCopy(e) {
+				switch {
+				case test.scheme == "az" && !isServerSideCopy(e):
 					forwardWithSKU(e, "Standard_LRS")
-				} else if requestCount.Add(1) == 1 {
+				case requestCount.Add(1) == 1:
 					e.RespondWithError(http.StatusInternalServerError, "InternalError", "")
-				} else {
+				default:
 					e.RespondWithError(test.status, test.code, "")
 				}
 			})
@@ -70,7 +71,7 @@ func TestNoRestoredCopyIsCreatedWhereItCannotBeDeleted(t *testing.T) {
 		}
 	})
 	restorer := b.store.(store.Restorer)
-	object := store.Object{Key: "key", Size: units.GB, Version: "tag", Class: store.ClassOffline, Archive: store.ArchiveAzure}
+	object := store.Object{Key: "key", Size: units.GB, Class: store.ClassOffline, Archive: store.ArchiveAzure}
 	err := restorer.RestoreObject(t.Context(), object, store.RestoreTerms{Days: 1})
 	require.ErrorIs(t, err, store.ErrUnavailable)
 	require.ErrorContains(t, err, "immutability policy")

@@ -49,9 +49,8 @@ func AssignInitialTasks(d *Dispatcher, terms ListingTerms) {
 
 // AssignCopyDeletion has a source gateway delete the job's restored copies, unless one is doing so.
 func AssignCopyDeletion(d *Dispatcher) {
-	isAssigned := d.fleet.Contains(func(g *fleet.Gateway) bool {
-		return slices.ContainsFunc(g.Record.Tasks, func(task *wire.Task) bool { return task.GetDeleteRestoredCopies() != nil })
-	})
+	isDeletion := func(task *wire.Task) bool { return task.GetDeleteRestoredCopies() != nil }
+	isAssigned := d.fleet.Contains(func(g *fleet.Gateway) bool { return slices.ContainsFunc(g.Record.Tasks, isDeletion) })
 	if g := d.fleet.FindActive(d.record.Job.Spec.Source.Region); g != nil && mayAssign(d) && !isAssigned {
 		addTask(
 			d,
