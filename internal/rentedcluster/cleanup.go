@@ -38,13 +38,17 @@ func (c *Cluster) DeleteResources(ctx context.Context, isForced bool, deletion *
 	if deletesWorkBuckets {
 		markerErr = c.writeCleanupMarkers(ctx, record, isForced)
 	}
-	names := c.Providers
+	var otherProviders []string
 	if isForced {
-		names = slices.Concat(names, (&coordinatorFinder{Cluster: c, record: record}).listUnconfiguredProviders(ctx))
+		finder := &coordinatorFinder{Cluster: c, record: record, drivers: map[string]cloud.Driver{}}
+		if err := finder.checkRentalsListed(ctx); err != nil {
+			return err // That coordinator would replace each deleted gateway.
+		}
+		otherProviders = finder.listUnconfiguredProviders(ctx)
 	} else if err := c.waitForNoCoordinator(ctx, record); err != nil {
 		return err
 	}
-	drivers, connectErr := providers.ConnectAll(ctx, names, c.authority.DeriveClusterID())
+	drivers, connectErr := c.connectUsedProviders(ctx, record, otherProviders...)
 	// A VM whose creation is pending is not listed yet, so the coordinator is deleted by name.
 	if provider, _ := cloud.SplitRegion(record.Region); drivers[provider] != nil && record.Name != "" {
 		fmt.Fprintf(c.Log, "Deleting VM %q in %s.\n", record.Name, record.Region)
@@ -218,7 +222,7 @@ func deleteAllMetadata(ctx context.Context, work store.Store) (err error) {
 // deleteGateways deletes the gateways that a deleted coordinator has left. On Akamai, nothing else ends their billing.
 // After a failure, record makes the next command repeat it.
 func (c *Cluster) deleteGateways(ctx context.Context, record *rentalRecord) {
-	drivers, err := c.connectProviders(ctx)
+	drivers, err := c.connectUsedProviders(ctx, record)
 	err = errors.Join(err, cloud.DeleteVMs(ctx, drivers, cloud.IsGateway, c.Log))
 	record.MayHaveGateways = err != nil
 	c.warnOfRemainingVMs(errors.Join(err, record.saveFile()))

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/hopcopy/hopcopy/internal/coordinator"
 	"github.com/hopcopy/hopcopy/internal/provision/cloud"
 	"github.com/hopcopy/hopcopy/internal/provision/providers"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -32,7 +33,7 @@ type coordinatorFinder struct {
 	record *rentalRecord
 	// path is that of the heartbeats. Only attachPath keeps an idle coordinator.
 	path string
-	// timeout is that of a silenceMonitor.
+	// timeout is that of a silenceMonitor whose coordinator is listed.
 	timeout time.Duration
 	drivers map[string]cloud.Driver
 }
@@ -116,7 +117,7 @@ func (f *coordinatorFinder) discoverCoordinators(
 // resolveRental returns the status of the coordinator of the record or, after it has ended that rental, nil.
 func (f *coordinatorFinder) resolveRental(ctx context.Context) (serving *supervisorStatus, _ error) {
 	record := f.record
-	monitor := silenceMonitor{name: record.Name, timeout: f.timeout}
+	monitor := silenceMonitor{name: record.Name}
 	stoppingDeadline := time.Now().Add(stoppingTimeout)
 	err := cloud.PollUntil(ctx, func() (bool, error) {
 		requestTime := time.Now()
@@ -154,22 +155,30 @@ func (f *coordinatorFinder) resolveRental(ctx context.Context) (serving *supervi
 }
 
 // checkSilentCoordinator reports whether the coordinator of the record is gone, has never started, or is hung,
-// and no standby has taken over.
+// and no standby has taken over. A listing may omit a VM or be of another account, so only the liveness record shows
+// that a coordinator that has started is gone.
 func (f *coordinatorFinder) checkSilentCoordinator(
 	ctx context.Context, monitor *silenceMonitor, requestTime time.Time,
 ) (isDead bool, _ error) {
 	record := f.record
-	provider, region := cloud.SplitRegion(record.Region)
-	vms, err := f.listCoordinators(ctx, provider, region)
-	vms = slices.DeleteFunc(vms, func(vm cloud.VM) bool { return parseRentalName(vm.Name) != record.Name })
-	hasExpired := len(vms) == 1 && vms[0].Name == record.Name && time.Now().After(record.TerminationTime)
-	if err != nil || len(vms) == 0 || hasExpired {
-		return err == nil, err
-	}
-	switch liveness, err := f.readLiveness(ctx, record.Region); {
-	case err != nil:
+	vms, err := f.listRentalVMs(ctx, record.Region, record.Name)
+	if err != nil {
 		return false, err
-	case liveness.Name == record.Name && liveness.Address != record.Address:
+	}
+	liveness, err := f.readLiveness(ctx, record.Region)
+	if err != nil {
+		return false, err
+	}
+	isOwnRecord := liveness.Name == record.Name
+	hasExpired := len(vms) == 1 && vms[0].Name == record.Name && time.Now().After(record.TerminationTime)
+	isUnlisted := len(vms) == 0 || hasExpired
+	if monitor.timeout = f.timeout; isUnlisted {
+		monitor.timeout = responseTimeout
+	}
+	switch {
+	case isUnlisted && (!isOwnRecord || !liveness.mayBeRunning()):
+		return true, nil
+	case isOwnRecord && liveness.Address != record.Address:
 		// A standby has taken over, or the command that rented the coordinator has died after the launch.
 		monitor.firstReadTime = time.Time{}
 		record.Address = liveness.Address
@@ -181,13 +190,28 @@ func (f *coordinatorFinder) checkSilentCoordinator(
 	}
 }
 
+func (f *coordinatorFinder) listRentalVMs(ctx context.Context, regionName, rentalName string) ([]cloud.VM, error) {
+	provider, region := cloud.SplitRegion(regionName)
+	vms, err := f.listCoordinators(ctx, provider, region)
+	return slices.DeleteFunc(vms, func(vm cloud.VM) bool { return parseRentalName(vm.Name) != rentalName }), err
+}
+
+// readRunningRental returns the liveness record of work, and whether its rental may be running a job of this cluster.
+// An unreadable work store must not block the others, and no command can act on its jobs.
+func (f *coordinatorFinder) readRunningRental(ctx context.Context, work WorkStore) (_ livenessRecord, mayRun bool) {
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	liveness, err := f.readLiveness(ctx, work.Region)
+	return liveness, err == nil && liveness.mayBeRunning() && !slices.Contains(f.record.EndedNames, liveness.Name) &&
+		coordinator.CheckWorkStoreOwner(ctx, work.URL, f.authority.DeriveClusterID()) == nil
+}
+
 // mayHaveCoordinator is false if the work store of region shows that its last coordinator is gone.
 func (f *coordinatorFinder) mayHaveCoordinator(ctx context.Context, region string) bool {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
 	liveness, err := f.readLiveness(ctx, region)
-	return err != nil || time.Now().Before(liveness.TerminationTime) &&
-		!slices.Contains(f.record.EndedNames, liveness.Name)
+	return err != nil || liveness.mayBeRunning() && !slices.Contains(f.record.EndedNames, liveness.Name)
 }
 
 // listSourceRegions returns the regions of the work stores, including those that only another machine has.
@@ -250,8 +274,16 @@ func (f *coordinatorFinder) findOtherCoordinator(ctx context.Context) (name, reg
 // adoptCoordinator makes the record, which names no coordinator, name the one that another machine has rented.
 func (f *coordinatorFinder) adoptCoordinator(ctx context.Context) error {
 	name, region, err := f.findOtherCoordinator(ctx)
-	if name == "" {
+	if err != nil {
 		return err
+	}
+	if name == "" { // The listings may omit a VM, or be of another account.
+		for _, work := range f.listWorkStores() {
+			if liveness, mayRun := f.readRunningRental(ctx, work); mayRun {
+				return f.adoptRental(work.Region, liveness)
+			}
+		}
+		return nil
 	}
 	if f.getWorkStoreURL(region) == "" {
 		return fmt.Errorf("VM %s in %s is another machine's coordinator, and %s has no work store for that region; copy "+
@@ -265,8 +297,12 @@ func (f *coordinatorFinder) adoptCoordinator(ctx context.Context) error {
 	if liveness.Name != name {
 		return describeOtherCoordinator(name, region)
 	}
+	return f.adoptRental(region, liveness)
+}
+
+func (f *coordinatorFinder) adoptRental(region string, liveness livenessRecord) error {
 	record := f.record
-	record.Name, record.Region, record.Address = name, region, liveness.Address
+	record.Name, record.Region, record.Address = liveness.Name, region, liveness.Address
 	record.TerminationTime = liveness.TerminationTime
 	record.MonthlyBudget = liveness.MonthlyBudget
 	record.ProfileDigest = liveness.ProfileDigest

@@ -31,6 +31,16 @@ type livenessRecord struct {
 	Sequence uint64 `json:"sequence"`
 	// IsStopping means that the coordinator is about to close its port, or has closed it.
 	IsStopping bool `json:"is_stopping"`
+	// HasEnded means that this is the last write of the rental, which now deletes its own VMs.
+	HasEnded bool `json:"has_ended,omitempty"`
+	// Providers are those at which the rental may have gateways.
+	Providers []string `json:"providers,omitempty"`
+}
+
+// mayBeRunning is false if the record alone shows that its rental runs no job. A standby rewrites the record within
+// responseTimeout of the termination of its predecessor.
+func (r *livenessRecord) mayBeRunning() bool {
+	return !r.HasEnded && time.Since(r.TerminationTime) < responseTimeout
 }
 
 // readLiveness returns a record without a name if no coordinator in region has written one.
@@ -48,6 +58,10 @@ func (c *Cluster) readLiveness(ctx context.Context, region string) (liveness liv
 
 // A livenessWriter maintains the livenessRecord of this coordinator.
 type livenessWriter struct {
+	workStoreURL string
+	logger       *slog.Logger
+	// record belongs to the periodic writes until done is closed.
+	record     livenessRecord
 	isStopping atomic.Bool
 	cancel     context.CancelFunc
 	done       chan struct{}
@@ -55,32 +69,42 @@ type livenessWriter struct {
 
 // startLivenessWriter returns after the first write, so that no job runs before other machines can find it.
 func startLivenessWriter(ctx context.Context, content launchConfig, logger *slog.Logger) *livenessWriter {
-	writer := &livenessWriter{done: make(chan struct{})}
+	writer := &livenessWriter{workStoreURL: content.WorkStore.URL, logger: logger, done: make(chan struct{})}
 	ctx, writer.cancel = context.WithCancel(context.WithoutCancel(ctx))
-	liveness := livenessRecord{
+	writer.record = livenessRecord{
 		Name: parseRentalName(content.Name), Address: content.Address, TerminationTime: content.TerminationTime,
 		StartTime: content.RentalStartTime, MonthlyBudget: content.Supervision.MonthlyBudget,
-		ProfileDigest: jobProfile{files: content.ProfileFiles}.computeDigest(),
+		ProfileDigest: jobProfile{files: content.ProfileFiles}.computeDigest(), Providers: content.Settings.Providers,
 	}
-	writeRecord := func() {
-		// A write is never canceled, because it could then take effect after the work store has been emptied.
-		writeCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), livenessInterval)
-		defer cancel()
-		liveness.Sequence++
-		liveness.IsStopping = writer.isStopping.Load()
-		encoded, _ := json.Marshal(liveness) // No field can fail to encode.
-		if err := writeWorkFile(writeCtx, content.WorkStore.URL, livenessName, encoded); err != nil {
-			logger.Warn("writing the liveness record failed", "error", err)
-		}
-	}
-	writeRecord()
+	writer.writeRecord(ctx)
 	go func() {
 		defer close(writer.done)
 		for concurrent.Sleep(ctx, livenessInterval) == nil {
-			writeRecord()
+			writer.writeRecord(ctx)
 		}
 	}()
 	return writer
+}
+
+func (w *livenessWriter) writeRecord(ctx context.Context) {
+	// A write is never canceled, because it could then take effect after the work store has been emptied.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), livenessInterval)
+	defer cancel()
+	w.record.Sequence++
+	w.record.IsStopping = w.isStopping.Load()
+	encoded, _ := json.Marshal(w.record) // No field can fail to encode.
+	if err := writeWorkFile(ctx, w.workStoreURL, livenessName, encoded); err != nil {
+		w.logger.Warn("writing the liveness record failed", "error", err)
+	}
+}
+
+// reportEnd makes the last write, which spares commands the responseTimeout. No standby may be able to take over.
+func (w *livenessWriter) reportEnd(ctx context.Context, mayHaveGateways bool) {
+	w.stopWrites()
+	if w.record.HasEnded = true; !mayHaveGateways {
+		w.record.Providers = nil
+	}
+	w.writeRecord(ctx)
 }
 
 // reportStopping also bounds the remaining writes, so that a shutdown that hangs is detected.
@@ -95,7 +119,7 @@ func (w *livenessWriter) stopWrites() {
 	<-w.done
 }
 
-// A silenceMonitor classifies a coordinator whose VM is listed, but which does not answer.
+// A silenceMonitor classifies a coordinator that does not answer.
 type silenceMonitor struct {
 	name    string
 	timeout time.Duration

@@ -120,12 +120,16 @@ func (h *host) leadRental(ctx context.Context, drivers map[string]cloud.Driver, 
 		h.logger.Error("the coordinator failed", "error", err)
 	}
 	deadline := h.computeDeadline().Add(-selfDeletionLead)
-	if err := deleteGateways(ctx, deadline, os.Stderr); err != nil {
-		h.logger.Error("deleting the gateways failed", "error", err)
+	gatewayErr := deleteGateways(ctx, deadline, os.Stderr)
+	if gatewayErr != nil {
+		h.logger.Error("deleting the gateways failed", "error", gatewayErr)
 	}
 	standbyName := <-standbyNames
-	if err := h.primary.ReleaseStandby(); err != nil || standbyName == "" {
+	if err := h.primary.ReleaseStandby(); err != nil {
 		return err
+	}
+	if liveness.reportEnd(ctx, gatewayErr != nil); standbyName == "" {
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, max(time.Until(deadline), selfDeletionLead/2))
 	defer cancel()
