@@ -35,7 +35,7 @@ func newHistoryCommand(options *globalOptions) *cobra.Command {
 		Args: requireArguments(1, 1),
 	}
 	flags := command.Flags()
-	partner := flags.String("partner", "", "only the destination with this partner `name`, region, path or URL")
+	partner := flags.String("partner", "", "only the destination with this partner `name`, region or location")
 	since := flags.String("since", "", "only changes from this `date` (YYYY-MM-DD, in UTC) or RFC 3339 time on")
 	jobID := flags.String("job", "", "only the changes of the job with this `ID`")
 	format := flags.String("format", "text", strings.Join(historyFormats, ", "))
@@ -46,7 +46,13 @@ func newHistoryCommand(options *globalOptions) *cobra.Command {
 			return wrapExitCode(exitUsage, fmt.Errorf("--format is %q, expected --json or one of %s",
 				*format, strings.Join(historyFormats, ", ")))
 		}
-		search, err := compileHistorySearch(history.Query{Glob: arguments[0], JobID: *jobID}, *partner, *since)
+		query := history.Query{Glob: arguments[0], JobID: *jobID}
+		var selector *partnerSelector
+		if *partner != "" {
+			selector = options.newPartnerSelector(command.Context(), *partner)
+			query.IsReported = selector.matchDestination
+		}
+		search, err := compileHistorySearch(query, *since)
 		if err != nil {
 			return wrapExitCode(exitUsage, err)
 		}
@@ -64,21 +70,20 @@ func newHistoryCommand(options *globalOptions) *cobra.Command {
 			defer work.Close()
 			workStores = append(workStores, work)
 		}
-		return options.printHistory(command, *format, search.StreamRows(workStores...))
+		return options.printHistory(command, *format, func(ctx context.Context, emit func([]history.Row) error) error {
+			if err := search.StreamRows(workStores...)(ctx, emit); err != nil || selector == nil {
+				return err
+			}
+			return selector.requireMatch(ctx, workStores)
+		})
 	}
 	return command
 }
 
-func compileHistorySearch(query history.Query, partner, since string) (_ *history.Search, err error) {
+func compileHistorySearch(query history.Query, since string) (_ *history.Search, err error) {
 	if since != "" {
 		if query.Since, err = parseSince(since); err != nil {
 			return nil, err
-		}
-	}
-	if partner != "" {
-		query.IsReported = func(d history.Destination) bool {
-			url, selected := strings.TrimSuffix(d.URL, "/"), strings.TrimSuffix(partner, "/")
-			return slices.Contains([]string{d.Partner, d.Region, url, d.Region + "=" + url}, selected)
 		}
 	}
 	return query.Compile()

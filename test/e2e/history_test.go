@@ -94,6 +94,13 @@ func TestSenderKeepsTheProofOfEachDelivery(t *testing.T) {
 	require.Equal(t, []string{"run/S2/new ghent " + second.ID + " copied"},
 		f.listHistory("/run/S2/n*", "--since", "2020-01-01"))
 	require.Empty(t, f.listHistory("S2/", "--partner", "seoul"))
+	require.Empty(t, f.listHistory("no-such-key", "--partner", "seoul"))
+	indirectPath := strings.Replace(f.destinations[1], "=/", "=/./", 1)
+	require.Len(t, f.listHistory("S1/", "--partner", indirectPath), 3)
+	require.Equal(t, f.listHistory("S1/", "--partner", "seoul"), f.listHistory("S1/", "--partner", indirectPath))
+	mistyped := f.RunCommand("history", "S1/", "--partner", "Seoul")
+	require.Equal(t, 2, mistyped.ExitCode)
+	require.Contains(t, mistyped.Stderr, `["ghent" "seoul"]`)
 	require.Empty(t, f.listHistory("**", "--since", "2200-01-01"))
 	require.Contains(t, f.RunCommand("history", "=*", "--format", "csv").Stdout, "\n'=run\\x1b[2J,ghent,")
 	require.Contains(t, f.RunCommand("history", "=*").Stdout, `ghent  "=run\x1b[2J"`)

@@ -2,7 +2,6 @@ package history
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -64,12 +63,9 @@ func listFiles(ctx context.Context, work store.Metadata, directories []string, i
 	return slices.Concat(files...), err
 }
 
-// readFile returns no entry for a file that has been deleted since the listing. That is an intent, whose task has ended.
+// readFile returns store.ErrNotFound for an intent whose task has ended since the listing.
 func (s storedFile) readFile(ctx context.Context) (*file, error) {
 	content, err := s.work.ReadMetadata(ctx, s.name)
-	if errors.Is(err, store.ErrNotFound) {
-		return &file{job: &Job{}}, nil
-	}
 	var decoded *file
 	if err == nil {
 		decoded, err = decodeFile(content)

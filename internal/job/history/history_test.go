@@ -179,7 +179,7 @@ func TestNarrowGlobReadsOnlyItsFiles(t *testing.T) {
 	}
 	counted := &countingStore{Metadata: work}
 	for glob, expected := range map[string][3]int64{
-		"/run77/": {2, 1, 1}, "run77/**": {2, 2000, 1}, "S77/": {2, 2000, 2},
+		"/run77/": {2, 2 * 1, 1}, "run77/**": {2, 2 * 2000, 1}, "S77/": {2, 2 * 2000, 2}, // A search lists twice.
 	} {
 		lines, err := searchRows(t, counted, Query{Glob: glob})
 		require.NoError(t, err)

@@ -170,7 +170,7 @@ type Lookup struct {
 	Visit func(keyIndex int, match Match) (isResolved bool)
 }
 
-// RunLookup reads only the files that may have an unresolved key. A corrupt file counts as empty.
+// RunLookup reads only the files that may have an unresolved key. A corrupt or deleted file resolves none.
 func (x *Index) RunLookup(ctx context.Context, lookup Lookup) error {
 	keys := lookup.Keys
 	if len(keys) == 0 {
@@ -188,7 +188,7 @@ func (x *Index) RunLookup(ctx context.Context, lookup Lookup) error {
 			continue
 		}
 		f, err := stored.readFile(ctx)
-		if errors.Is(err, recordfile.ErrCorrupt) {
+		if errors.Is(err, recordfile.ErrCorrupt) || errors.Is(err, store.ErrNotFound) {
 			continue
 		} else if err != nil {
 			return err

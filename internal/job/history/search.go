@@ -70,23 +70,14 @@ func (s *Search) mayMatchFile(name *fileName) bool {
 	return exists && !name.endsBefore(candidate)
 }
 
-// listCandidates returns the files that may have a match, in the order of their lower bounds.
-func (s *Search) listCandidates(ctx context.Context, workStores []store.Metadata) (files []storedFile, _ error) {
-	directories := listDirectories(s.matcher.FindSharedPrefix())
-	for _, work := range workStores {
-		listed, err := listFiles(ctx, work, directories, s.mayMatchFile)
-		if err != nil {
-			return nil, err
-		}
-		files = append(files, listed...)
-	}
-	slices.SortFunc(files, compareLowerBounds)
-	return files, nil
+// listCandidates returns the files that may have a match.
+func (s *Search) listCandidates(ctx context.Context, work store.Metadata) ([]storedFile, error) {
+	return listFiles(ctx, work, listDirectories(s.matcher.FindSharedPrefix()), s.mayMatchFile)
 }
 
 // HasCandidates reports whether work has a file that the search would read.
 func (s *Search) HasCandidates(ctx context.Context, work store.Metadata) (bool, error) {
-	files, err := s.listCandidates(ctx, []store.Metadata{work})
+	files, err := s.listCandidates(ctx, work)
 	return len(files) > 0, err
 }
 
@@ -103,16 +94,21 @@ type fileMatches struct {
 // after the rows of all others.
 func (s *Search) StreamRows(workStores ...store.Metadata) pipeline.Stream[[]Row] {
 	return func(ctx context.Context, emit func([]Row) error) error {
-		files, err := s.listCandidates(ctx, workStores)
-		if err != nil {
-			return err
+		var files []candidate
+		for _, work := range workStores {
+			listed, err := (&candidateLister{search: s, work: work}).listInitialFiles(ctx)
+			if err != nil {
+				return err
+			}
+			files = append(files, listed...)
 		}
+		slices.SortFunc(files, func(a, b candidate) int { return compareLowerBounds(a.storedFile, b.storedFile) })
 		jobs := &jobTable{}
 		sorter := rowSorter{jobs: jobs, emit: emit, records: extsort.New(extsort.DefaultRunBytes)}
 		defer func() { sorter.records.Close() }()
 		var corruptions []error
-		err = pipeline.Map(pipeline.StreamSlice(files), requestConcurrency,
-			func(ctx context.Context, stored storedFile) (fileMatches, error) {
+		err := pipeline.Map(pipeline.StreamSlice(files), requestConcurrency,
+			func(ctx context.Context, stored candidate) (fileMatches, error) {
 				return s.readMatches(ctx, stored, jobs)
 			},
 		)(ctx, func(matches fileMatches) error {
@@ -128,15 +124,19 @@ func (s *Search) StreamRows(workStores ...store.Metadata) pipeline.Stream[[]Row]
 	}
 }
 
-func (s *Search) readMatches(ctx context.Context, stored storedFile, jobs *jobTable) (fileMatches, error) {
+func (s *Search) readMatches(ctx context.Context, stored candidate, jobs *jobTable) (fileMatches, error) {
 	matches := fileMatches{fileName: stored.fileName}
-	f, err := stored.readFile(ctx)
+	files, err := stored.readCurrentFiles(ctx)
 	if errors.Is(err, recordfile.ErrCorrupt) {
-		matches.corruption = err
-		return matches, nil
-	} else if err != nil {
-		return matches, err
+		matches.corruption, err = err, nil
 	}
+	for _, f := range files {
+		s.appendMatches(&matches, f, jobs)
+	}
+	return matches, err
+}
+
+func (s *Search) appendMatches(matches *fileMatches, f *file, jobs *jobTable) {
 	var reportedMask uint32
 	for index, destination := range f.job.Destinations {
 		if s.query.IsReported == nil || s.query.IsReported(destination) {
@@ -156,5 +156,4 @@ func (s *Search) readMatches(ctx context.Context, stored storedFile, jobs *jobTa
 		record = appendSortRecord(record[:0], header, entry, reportedMask)
 		matches.records = append(matches.records, string(record))
 	}
-	return matches, nil
 }
