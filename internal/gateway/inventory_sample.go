@@ -22,7 +22,8 @@ func (g *gateway) sampleDestinations() {
 		g.workers.Go(func() {
 			page, sample := target.SampleInventory(g.ctx, salt)
 			g.roles.node.PrepareReply(proto.Size(page))
-			if page != nil && len(page.Fingerprints)+len(page.DelegatedPrefixes) == 0 && page.NewestRunStart == 0 {
+			if page != nil && len(page.Fingerprints)+len(page.DelegatedPrefixes) == 0 && page.NewestRunStart == 0 &&
+				!page.HidesKeys {
 				g.emptyDestinationMask.Or(1 << index)
 			}
 			if sample != nil {

@@ -40,6 +40,15 @@ type PrefixProber interface {
 	HasKeysBelow(ctx context.Context, prefix string) (bool, error)
 }
 
+// KeyHider is implemented by a Store whose listing may omit the keys below "D/" while it has an object "D".
+// Stat and ReadRange still find such a key.
+type KeyHider interface {
+	// HidesKeys reports, without a request, whether the server has that defect.
+	HidesKeys() bool
+	// IsHiddenPrefix reports whether an object has the name of prefix, which ends in "/" or is "" for the root.
+	IsHiddenPrefix(ctx context.Context, prefix string) (bool, error)
+}
+
 // OrderReporter is implemented by a Store that can return ErrUnordered.
 type OrderReporter interface {
 	// IsUnordered reports whether the server has shown that it does not list in byte order.

@@ -118,8 +118,10 @@ type ListInventoryResponse struct {
 	MissingObjects []*ReceiptedKeys `protobuf:"bytes,20,rep,name=missing_objects,json=missingObjects,proto3" json:"missing_objects,omitempty"`
 	// The subdirectories that other jobs of the cluster own, as key prefixes.
 	DelegatedPrefixes [][]byte `protobuf:"bytes,21,rep,name=delegated_prefixes,json=delegatedPrefixes,proto3" json:"delegated_prefixes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// As in store.KeyHider.
+	HidesKeys     bool `protobuf:"varint,22,opt,name=hides_keys,json=hidesKeys,proto3" json:"hides_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListInventoryResponse) Reset() {
@@ -213,6 +215,13 @@ func (x *ListInventoryResponse) GetDelegatedPrefixes() [][]byte {
 		return x.DelegatedPrefixes
 	}
 	return nil
+}
+
+func (x *ListInventoryResponse) GetHidesKeys() bool {
+	if x != nil {
+		return x.HidesKeys
+	}
+	return false
 }
 
 // A ListRemovedRequest asks for the selected objects in (start_after, last_key] that jobs delivered from the job's
@@ -1019,7 +1028,7 @@ const file_wire_compare_proto_rawDesc = "" +
 	"startAfter\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04salt\x18\x03 \x01(\x06R\x04salt\x12\x19\n" +
-	"\blast_key\x18\x04 \x01(\fR\alastKey\"\x9d\x04\n" +
+	"\blast_key\x18\x04 \x01(\fR\alastKey\"\xbc\x04\n" +
 	"\x15ListInventoryResponse\x12\"\n" +
 	"\ffingerprints\x18\x01 \x01(\fR\ffingerprints\x12\x19\n" +
 	"\blast_key\x18\x02 \x01(\fR\alastKey\x12.\n" +
@@ -1029,7 +1038,9 @@ const file_wire_compare_proto_rawDesc = "" +
 	"\x10next_receipt_key\x18\x06 \x01(\fR\x0enextReceiptKey\x12+\n" +
 	"\x11fingerprint_flags\x18\a \x03(\rR\x10fingerprintFlags\x12B\n" +
 	"\x0fmissing_objects\x18\x14 \x03(\v2\x19.hopcopy.v1.ReceiptedKeysR\x0emissingObjects\x12-\n" +
-	"\x12delegated_prefixes\x18\x15 \x03(\fR\x11delegatedPrefixes\x1aA\n" +
+	"\x12delegated_prefixes\x18\x15 \x03(\fR\x11delegatedPrefixes\x12\x1d\n" +
+	"\n" +
+	"hides_keys\x18\x16 \x01(\bR\thidesKeys\x1aA\n" +
 	"\x13DirectoryModesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xe2\x01\n" +

@@ -37,6 +37,7 @@ type absentMerger struct {
 	lastMount *formerMount
 	// selectedDirectories is indexed by destination. It is nil until appendExcluded needs it.
 	selectedDirectories []selectedDirectories
+	hiddenKeys          *hiddenKeyFinder
 }
 
 func (c *Config) addAbsentKeys(ranges pipeline.Stream[*keyRange]) pipeline.Stream[[]manifest.Entry] {
@@ -50,6 +51,7 @@ func (c *Config) addAbsentKeys(ranges pipeline.Stream[*keyRange]) pipeline.Strea
 		defer stop()
 		m := &absentMerger{Config: c, emit: emit, nextNeeded: nextNeeded, previousKey: keys.StartAfter}
 		m.failedPrefixes = slices.Clone(c.Checkpoint.GetFailedPrefixes())
+		m.hiddenKeys = newHiddenKeyFinder(c.Source, c.KeyHider)
 		if m.needed, err, _ = nextNeeded(); err != nil {
 			return err
 		}
@@ -162,6 +164,9 @@ func (m *absentMerger) mergeKey(ctx context.Context, key string, next *manifest.
 				decision.Decide(decision.Facts{Source: decision.SourceAbsent, Copy: decision.CopyAbsent}, m.options))
 		}
 	case !m.failedPrefixes.CoverKey(key):
+		if isHidden, err := m.failHiddenKey(ctx, key, records); isHidden || err != nil {
+			return err
+		}
 		return m.appendAbsent(ctx, key, next.Key, records)
 	case withdrawnMask != 0 && m.isMatchedSentinel(key): // Its directory could not be listed.
 		m.appendEntry(key, withdrawnMask, decision.Decision{Action: decision.Withdraw, Reason: decision.Unselected})

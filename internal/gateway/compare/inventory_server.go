@@ -169,10 +169,11 @@ func (r *InventoryServer) scanPages(
 	}
 	nextReceipt, stop := iter.Pull2(table.IterateForJob(ctx, r.policy.JobID, startAfter, string(request.LastKey)))
 	defer stop()
+	hider, _ := r.destination.(store.KeyHider)
 	builder := &pageBuilder{
 		InventoryServer: r, scan: scan, request: request, nextReceipt: nextReceipt,
 		page:    &wire.ListInventoryResponse{NewestRunStart: newestRunStart},
-		skipped: r.policy.listSkippedRanges(table),
+		skipped: r.policy.listSkippedRanges(table), hiddenKeys: newHiddenKeyFinder(r.destination, hider),
 	}
 	if err := cmp.Or(builder.advanceReceipt(), builder.checkOwnersAbove(ctx, startAfter)); err != nil {
 		return err

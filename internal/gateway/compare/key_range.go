@@ -35,6 +35,8 @@ type keyRange struct {
 	// receiptedKeys is indexed by destination.
 	receiptedKeys []receiptedKeys
 	copies        *copyDetector
+	// hidingMask holds the destinations that hide keys, as in store.KeyHider.
+	hidingMask uint32
 }
 
 // isSelected reports whether the range has an entry of key that concerns the destination.
@@ -139,12 +141,16 @@ func (m *rangeMatcher) emitRange(
 	if len(entries) > 0 {
 		nextKey = entries[0].Key
 	}
+	var hidingMask uint32
 	for index, inventory := range m.inventories {
 		if err := inventory.advancePage(ctx, m.startAfter, nextKey); err != nil {
 			return nil, fmt.Errorf("read the inventory of destination %d: %w", index+1, err)
 		}
 		if pageEnd := string(inventory.page.LastKey); pageEnd != "" && (lastKey == "" || pageEnd < lastKey) {
 			lastKey = pageEnd
+		}
+		if inventory.page.HidesKeys {
+			hidingMask |= 1 << index
 		}
 	}
 	count := sort.Search(len(entries), func(i int) bool { return entries[i].Key > lastKey })
@@ -156,6 +162,7 @@ func (m *rangeMatcher) emitRange(
 		exposedMasks: map[int]uint32{},
 		writtenMasks: map[int]uint32{},
 		copies:       m.newCopyDetector(lastKey),
+		hidingMask:   hidingMask,
 	}
 	if count < len(entries) {
 		matched.nextKey = entries[count].Key

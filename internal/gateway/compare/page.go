@@ -35,6 +35,8 @@ type pageBuilder struct {
 	current receipt.JobReceipt
 	// skipped holds the ranges that concern the job only if its source has a key there.
 	skipped receipt.KeyRanges
+	// hiddenKeys is nil unless the destination hides keys.
+	hiddenKeys *hiddenKeyFinder
 
 	// hasUnfinishedWriter is nil until seeksUnrecorded has needed it.
 	hasUnfinishedWriter *bool
@@ -159,6 +161,11 @@ func (b *pageBuilder) checkNestedOwner(ctx context.Context, object *store.Object
 // addOrphans adds the receipts that precede next, which has an empty key at the end of the listing.
 func (b *pageBuilder) addOrphans(ctx context.Context, next *store.Object) error {
 	for b.current.Key != "" && (next.Key == "" || b.current.Key < next.Key) {
+		if isAdded, err := b.addHiddenObject(ctx); err != nil {
+			return err
+		} else if isAdded {
+			continue
+		}
 		orphan := b.current
 		if err := b.advanceReceipt(); err != nil {
 			return err
@@ -180,6 +187,18 @@ func (b *pageBuilder) addOrphans(ctx context.Context, next *store.Object) error 
 		}
 	}
 	return nil
+}
+
+// addHiddenObject adds the object of the current receipt, if the listing has omitted it although it exists.
+func (b *pageBuilder) addHiddenObject(ctx context.Context) (isAdded bool, _ error) {
+	if b.hiddenKeys == nil || b.current.State.IsTombstone() {
+		return false, nil
+	}
+	object, isFound, err := b.hiddenKeys.findObject(ctx, b.current.Key)
+	if !isFound {
+		return false, ignoreObjectFailure(err)
+	}
+	return true, b.addObject(ctx, &object)
 }
 
 // isJobOutcome reports whether stored has no object because of this job, or has lost the one that this job delivered.
@@ -257,6 +276,7 @@ func (b *pageBuilder) finishPageIfDue(ctx context.Context, key string) error {
 func (b *pageBuilder) finishPage(ctx context.Context) error {
 	b.flushMissing()
 	page := b.page
+	page.HidesKeys = b.hiddenKeys != nil
 	b.request = buildNextRequest(b.request, page)
 	b.page = &wire.ListInventoryResponse{NewestRunStart: page.NewestRunStart}
 	for _, prefix := range page.DelegatedPrefixes {

@@ -90,9 +90,10 @@ type Config struct {
 	IsDryRun bool
 	// ReadChecker, if set, makes a dry run fail the unreadable objects of Source too.
 	ReadChecker store.ReadChecker
-	// ArchiveInspector and PrefixProber are those of Source. They may be nil.
+	// ArchiveInspector, PrefixProber and KeyHider are those of Source. They may be nil.
 	ArchiveInspector store.ArchiveInspector
 	PrefixProber     store.PrefixProber
+	KeyHider         store.KeyHider
 	// Restores is nil unless the listing requests restores.
 	Restores *Restores
 	// Salt seeds the fingerprints. Zero selects a random one.
@@ -112,6 +113,8 @@ type Config struct {
 	warnedTopics *sync.Map
 	hasFile      *atomic.Bool
 	bucketCopies *bucketCopies
+	// getSourceTable returns the receipts of a source that is a copy.
+	getSourceTable func() (*receipt.Table, error)
 	// skippedCount is the number of first segments that are committed already.
 	skippedCount uint64
 	mounts       identity.MountTable
@@ -154,6 +157,9 @@ func Run(ctx context.Context, config Config) (final *wire.ListCheckpoint, err er
 	config.bucketCopies = &bucketCopies{
 		isRootInCopy: concurrent.CacheResult(func() (bool, error) { return config.findBucketCopyAtRoot(ctx) }),
 	}
+	config.getSourceTable = concurrent.CacheResult(func() (*receipt.Table, error) {
+		return receipt.OpenTable(ctx, config.Source)
+	})
 	config.mounts = identity.ReadMountTable()
 	if config.knownMounts, err = config.recordMounts(ctx); err != nil {
 		return nil, err

@@ -112,7 +112,7 @@ func (l *sourceLister) listUntilGap(ctx context.Context, lastKey string, emit fu
 ) (seekKey string, _ error) {
 	keyCount, prefixEnd := 0, l.findPrefixEnd(lastKey)
 	keys := store.KeyRange{StartAfter: lastKey, LastKey: selectLowerKey(prefixEnd, l.Cursor.GetLastKey())}
-	for object, err := range l.Source.List(ctx, keys) {
+	for object, err := range l.listSource(ctx, keys) {
 		listed := listedObject{Object: object}
 		objectErr, isObjectError := errors.AsType[*store.ObjectError](err)
 		switch {

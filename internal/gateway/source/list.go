@@ -265,6 +265,7 @@ func (s *Source) buildListingConfig(stores *stores, pass *wire.Pass, task *wire.
 	config.Restores = compare.NewRestores(source, s.config.Assignment.GetSpec().GetSelection().GetRestoreTier(),
 		task.GetRestorePlan(), task.GetUnlistedMask())
 	config.PrefixProber, _ = source.(store.PrefixProber)
+	config.KeyHider, _ = source.(store.KeyHider)
 	if err := config.ApplySelection(s.config.Assignment.GetSpec()); err != nil {
 		return config, outcome.WithClass(outcome.Fatal, err)
 	}

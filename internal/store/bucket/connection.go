@@ -8,6 +8,8 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -45,13 +47,15 @@ func newHTTPClient(admit func(*http.Request, *attempt) error, clock *serverClock
 	}
 	return &http.Client{
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		Transport:     watchedTransport{transport, clock},
+		Transport:     watchedTransport{transport, clock, &atomic.Bool{}},
 	}
 }
 
 type watchedTransport struct {
 	*http.Transport
 	clock *serverClock
+	// isMinIO means that a response has named that server.
+	isMinIO *atomic.Bool
 }
 
 func (t watchedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -70,6 +74,9 @@ func (t watchedTransport) RoundTrip(request *http.Request) (*http.Response, erro
 	if err == nil {
 		current.status, current.azureCode = response.StatusCode, response.Header.Get("X-Ms-Error-Code")
 		t.clock.recordResponse(response.Header)
+		if !t.isMinIO.Load() && strings.HasPrefix(response.Header.Get("Server"), "MinIO") {
+			t.isMinIO.Store(true)
+		}
 		current.hasUsedKey = request.Method != http.MethodHead && usesBilledKey(response.Header)
 		response.Body = watchedBody{ReadCloser: response.Body, beforeRead: w.startWait, afterRead: w.endWait}
 	}

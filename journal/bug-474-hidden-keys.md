@@ -1,0 +1,25 @@
+# Bug 474: MinIO lists no key below an object
+
+- **Found by** a model testing the product.
+- **Symptom.** A source had the empty marker `lane1` and 20 keys below it. MinIO stored all and listed only the marker, so every rerun sent the 20 again.
+  With that bucket as the source, a job was `done` with 2 of 22 objects.
+- **Cause.** MinIO keeps `D` and the keys below `D/` in one directory, and its listing takes that for the object. The comparison took an unlisted key for an absent one.
+- **Fix.** By [the rule](errors-are-not-absence.md), for a server whose `Server` header names MinIO:
+
+  | Role | Change |
+  |---|---|
+  | Destination | An empty object with keys below it is omitted, as for a directory. One with content fails by name |
+  | Destination | A receipt without a listed object is looked up if a directory above it is an object |
+  | Source | The same lookup for its own receipts, if it is the root of a copy |
+  | Source | A hidden key that only a destination has a receipt of fails by name. Before, `--delete` deleted its copy |
+  | Source | An empty object without an extension causes a warning |
+
+- **Still open.** A source's hidden key that no receipt names is not found.
+- **The attempt.** The first plan was to list each possible first byte below an empty object, about 90 requests, because the server's walk filters names before it looks for the object's metadata file.
+  Release 2025-01-20 returned nothing for any of these: the prefix `lane1/`, a first byte, a key's whole name, each with a delimiter, a start key, the first API version or the listing of versions. `HEAD` of `lane1/` is 404 with or without keys.
+  The server's source shows why: the walk ends at once if its base directory is an object. Only the exact prefix of a deeper directory, or the exact key, reaches anything.
+  Any object can hide keys, so a refusal would have to cover every MinIO source.
+- **Rejected.** The destination's rule for all compatible servers: one that lists both names would lose legal keys.
+- **Cost.** On MinIO only: a source that is a copy reads its receipts, each directory with an unlisted receipt costs one `HEAD`, and so does each hidden key. An empty destination is no longer reported ahead of its inventory.
+  The inventory has one more field. A proxy that replaces the `Server` header defeats the detection.
+- **Test.** `TestKeysThatMinIOHidesAreNeitherCreatedNorTakenForAbsent`.

@@ -1,0 +1,52 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/hopcopy/hopcopy/test/bucketserver"
+	"github.com/hopcopy/hopcopy/test/harness"
+)
+
+// MinIO lists no key below "D/" while it has an object "D".
+func TestKeysThatMinIOHidesAreNeitherCreatedNorTakenForAbsent(t *testing.T) {
+	const location = "aws:relay=s3://data/run"
+	f := newFixture(t)
+	source := f.startProxiedBucket("gs")
+	server, minio := f.startBucketServer(bucketserver.MinIO, "relay")
+	f.CLI.Environment = append(f.CLI.Environment, server.ListEnvironment()...)
+	objects := map[string][]byte{"empty/a": {1}, "empty/sub/b": {2}, "full/c": {3}, "later/d": {4}}
+	source.putObjects(objects)
+	source.putObjects(map[string][]byte{"empty": nil, "full": {5}})
+	requireCopyToMinIO := func(expectedStatus string) {
+		expected := map[string]string{"full": "failed"}
+		for key := range objects {
+			expected[key] = expectedStatus
+		}
+		require.Equal(t, expected, f.getAllStatuses(f.copyLocations(1, source.formatLocation("run"), location)))
+	}
+	requireCopyToMinIO("copied")
+
+	// Another program adds a marker, which hides a key that has a receipt.
+	minio.putObjects(map[string][]byte{"later": nil})
+	requireCopyToMinIO("unchanged")
+
+	// As a source, the bucket's own receipts name that key. Only the destination's receipt names foreign/e.
+	minio.putObjects(map[string][]byte{"foreign/e": {6}})
+	objects["foreign/e"] = []byte{6}
+	arguments := []string{location, source.formatLocation("copy"), "--delete", "--existing", "replace"}
+	f.copyLocations(0, arguments...)
+	source.requireObjects("copy", objects)
+	minio.putObjects(map[string][]byte{"foreign": nil})
+	require.Equal(t, "failed", f.getAllStatuses(f.copyLocations(1, arguments...))["foreign/e"])
+	source.requireObjects("copy", objects)
+}
+
+func (f *fixture) getAllStatuses(job harness.Job) map[string]string {
+	statuses := map[string]string{}
+	for _, object := range harness.RequireDocument[jobReport](f, 0, "job", "report", job.ID).Objects {
+		statuses[object.Key] = object.Status
+	}
+	return statuses
+}
