@@ -111,7 +111,7 @@ func (o *globalOptions) runWatch(command *cobra.Command, spec *hopcopyv1.JobSpec
 	}
 	run := func(clusterConnection) error {
 		summary, err := watch.Run(command.Context(), config)
-		if errors.Is(err, watch.ErrNoBudget) {
+		if errors.Is(err, watch.ErrNoBudget) || errors.Is(err, watch.ErrFiltersRefused) {
 			return wrapExitCode(exitUsage, err)
 		} else if err != nil {
 			return err

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -65,6 +66,8 @@ type fixture struct {
 	spec   *hopcopyv1.JobSpec
 	source *countingSource
 	work   *fakestore.Store
+	// expectedErr is what ends each watch.
+	expectedErr error
 
 	mutex sync.Mutex
 	// endJob, if set, may replace the state done.
@@ -128,8 +131,8 @@ func (f *fixture) restartWatch() {
 	summaries := make(chan Summary)
 	go func() {
 		summary, err := Run(ctx, config)
-		if err != nil {
-			f.t.Error(err)
+		if !errors.Is(err, f.expectedErr) {
+			f.t.Errorf("the watch has ended with %v, expected %v", err, f.expectedErr)
 		}
 		summaries <- summary
 	}()

@@ -3,6 +3,7 @@ package watch
 import (
 	"fmt"
 	"math/bits"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -62,13 +63,41 @@ func (p *partners) buildSpec(directories []string, mask uint32) *hopcopyv1.JobSp
 	return spec
 }
 
+// buildSubmittedSpec is buildSpec that names the other destinations of checkedMask, so that the cluster finds a lost or
+// exchanged filter however the destinations are divided among jobs.
+func (p *partners) buildSubmittedSpec(directories []string, mask, checkedMask uint32) *hopcopyv1.JobSpec {
+	spec := p.buildSpec(directories, mask)
+	spec.OmittedDestinations = map[uint32]*hopcopyv1.Location{}
+	for position, index := range slices.Collect(bitmask.IterateIndexes(mask | checkedMask)) {
+		if other := p.spec.Destinations[index]; mask&(1<<index) == 0 {
+			spec.OmittedDestinations[uint32(position)] = &hopcopyv1.Location{
+				Region: other.Region, Url: other.Url, Endpoint: other.Endpoint, Partner: other.Partner, Rules: other.Rules,
+			}
+		}
+	}
+	return spec
+}
+
+// sharesList reports whether the list of destinations from which job was built has a location or a partner of the watch.
+func (p *partners) sharesList(job *hopcopyv1.JobSpec) bool {
+	return slices.ContainsFunc(job.ListAllDestinations(), func(other *hopcopyv1.Location) bool {
+		return slices.ContainsFunc(p.spec.GetDestinations(), func(own *hopcopyv1.Location) bool {
+			return isSameDestination(own, other) || own.GetPartner() != "" && own.GetPartner() == other.GetPartner()
+		})
+	})
+}
+
+func isSameDestination(a, b *hopcopyv1.Location) bool {
+	return a.GetRegion() == b.GetRegion() && storeurl.IsSameLocation(a.GetUrl(), b.GetUrl()) &&
+		!identity.HaveDifferentEndpoints(a, b)
+}
+
 // convertMask returns the destinations of the watch that are among those of job which jobMask selects.
 func (p *partners) convertMask(job *hopcopyv1.JobSpec, jobMask uint32) (mask uint32) {
 	for jobIndex := range bitmask.IterateIndexes(jobMask) {
 		other := job.GetDestinations()[jobIndex]
 		for index, own := range p.spec.GetDestinations() {
-			if own.GetRegion() == other.GetRegion() && storeurl.IsSameLocation(own.GetUrl(), other.GetUrl()) &&
-				!identity.HaveDifferentEndpoints(own, other) {
+			if isSameDestination(own, other) {
 				mask |= 1 << index
 			}
 		}

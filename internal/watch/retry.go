@@ -57,7 +57,9 @@ func (w *watcher) applyOutcome(stopped outcome) {
 	}
 	w.summary.JobIDs = append(w.summary.JobIDs, job.GetId())
 	w.batches = slices.DeleteFunc(w.batches, func(other *batch) bool { return other == b })
-	if b.mask &^= deliveredMask; b.mask != 0 && !b.isOutdated {
+	if job.GetStopCause() == "filter_change" && !b.isOutdated {
+		w.refusal = fmt.Errorf("%w: %s has failed: %s", ErrFiltersRefused, job.GetId(), job.GetReason())
+	} else if b.mask &^= deliveredMask; b.mask != 0 && !b.isOutdated {
 		w.retryBatch(b, job)
 	}
 }

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
@@ -29,6 +31,9 @@ var ErrNoBudget = errors.New("--watch needs a monthly budget, because --max-cost
 
 // ErrSettingsChanged ends a watch, because its filters may select keys that have been withdrawn.
 var ErrSettingsChanged = errors.New("the watch submits nothing more; restart it to apply the change")
+
+// ErrFiltersRefused ends a watch, because the cluster refuses each of its jobs until its filters are corrected.
+var ErrFiltersRefused = errors.New("the cluster refuses the watch's filters")
 
 // A Cluster runs the jobs of a watch. The calls about a job are concurrent, and return when it is no longer active.
 type Cluster interface {
@@ -77,14 +82,21 @@ type watcher struct {
 	*partners
 	scanner *scanner
 	state   *hopcopyv1.WatchState
-	// isStale means that a job has stopped since state was read.
+	// isStale means that a job has stopped since state was read, or that pendingMask may have changed.
 	isStale bool
 	// isolatedMask holds the destinations whose own job has failed as a whole. Until one succeeds, they share no job.
 	isolatedMask uint32
 	// supersededMask holds the destinations at which a job with another filter was submitted after filterTimes.
 	supersededMask uint32
-	// filterTimes holds, by destination, the later of the watch's start and the first state's other_filter_times.
+	// pendingMask holds those of them at which that job may yet be rejected.
+	pendingMask uint32
+	// filterTimes holds, by destination, the later of the watch's start and the times in the first state.
 	filterTimes []time.Time
+	// abandonedJobIDs holds the jobs that an earlier watch with the same partners has submitted for destinations that have
+	// since been corrected or removed.
+	abandonedJobIDs []string
+	// refusal wraps ErrFiltersRefused, or is nil.
+	refusal error
 	// batches holds all complete directories that are known to be undelivered, oldest first.
 	batches  []*batch
 	outcomes chan outcome
@@ -92,8 +104,8 @@ type watcher struct {
 	summary  Summary
 }
 
-// Run polls until ctx ends, and leaves its active jobs running. Only an error of the first poll, or
-// ErrSettingsChanged, ends it earlier.
+// Run polls until ctx ends, and leaves its active jobs running. Only an error of the first poll, ErrSettingsChanged
+// or ErrFiltersRefused ends it earlier.
 func Run(ctx context.Context, config Config) (Summary, error) {
 	w := &watcher{Config: config, isStale: true, outcomes: make(chan outcome), summary: Summary{[]string{}, []string{}}}
 	var err error
@@ -115,7 +127,9 @@ func Run(ctx context.Context, config Config) (Summary, error) {
 			w.Interval, w.MaxDepth, time.Since(startTime).Round(time.Millisecond), len(w.state.GetDeliveredMasks()))
 	}
 	for w.waitForPoll(ctx, ticker.C) {
-		if err := w.runPoll(ctx); errors.Is(err, ErrSettingsChanged) {
+		if w.refusal != nil {
+			return w.summary, w.refusal
+		} else if err := w.runPoll(ctx); errors.Is(err, ErrSettingsChanged) {
 			return w.summary, err
 		} else if err != nil && ctx.Err() == nil {
 			w.Log("the poll has failed, and is repeated: %v", err)
@@ -184,33 +198,61 @@ func (w *watcher) readState(ctx context.Context) error {
 	}
 	w.detectOtherFilters(state)
 	w.adoptJobs(state.GetUnfinishedJobs())
-	w.state, w.isStale = state, false
+	w.state, w.isStale = state, w.pendingMask != 0
 	return nil
 }
 
-// detectOtherFilters updates supersededMask. It does not end the watch, whose automatic restart would use its old filter.
+// detectOtherFilters updates supersededMask and pendingMask. It does not end the watch, whose automatic restart would use
+// its old filter.
 func (w *watcher) detectOtherFilters(state *hopcopyv1.WatchState) {
-	for index, timestamp := range state.GetOtherFilterTimes() {
+	w.supersededMask, w.pendingMask = w.supersededMask&^w.pendingMask, 0
+	for _, index := range w.listLaterFilters(state.GetOtherFilterTimes()) {
+		w.supersededMask |= 1 << index
+		w.Log("Warning: %s gets nothing more, because a later job had another filter there; "+
+			"give the watch that filter, and restart it", w.Spec.FormatDestination(index))
+	}
+	for _, index := range w.listLaterFilters(state.GetPendingFilterTimes()) {
+		w.pendingMask |= 1 << index
+	}
+	w.supersededMask |= w.pendingMask
+}
+
+// listLaterFilters returns the destinations outside supersededMask whose element of submitTimes follows filterTimes.
+func (w *watcher) listLaterFilters(submitTimes []*timestamppb.Timestamp) (indexes []int) {
+	for index, timestamp := range submitTimes {
 		switch submitTime := timestamp.AsTime(); {
 		case !submitTime.After(w.filterTimes[index]) || w.supersededMask&(1<<index) != 0:
 		case w.state == nil: // The cluster's clock may be ahead.
 			w.filterTimes[index] = submitTime
 		default:
-			w.supersededMask |= 1 << index
-			w.Log("Warning: %s gets nothing more, because a later job had another filter there; "+
-				"give the watch that filter, and restart it", w.Spec.FormatDestination(index))
+			indexes = append(indexes, index)
 		}
 	}
+	return indexes
 }
 
-// adoptJobs gives each unfinished job at one of the destinations a batch, whichever watch has submitted it.
+// classifyOtherJob handles a job from the source that precedes the watch, and has none of its destinations.
+func (w *watcher) classifyOtherJob(job *hopcopyv1.Job) {
+	if w.sharesList(job.GetSpec()) {
+		w.abandonedJobIDs = append(w.abandonedJobIDs, job.GetId())
+		return
+	}
+	w.Log("Warning: %s of another watch delivers to %q; if that destination was removed, run 'hopcopy job cancel %[1]s'",
+		job.GetId(), job.GetSpec().GetDestinations()[0].GetUrl())
+}
+
+// adoptJobs gives each unfinished job at one of the destinations, and each abandoned one, a batch,
+// whichever watch has submitted it.
 func (w *watcher) adoptJobs(unfinished []*hopcopyv1.Job) {
 	for _, b := range w.batches {
 		b.job = nil
 	}
 	for _, job := range unfinished {
 		mask, directories := w.findSharedMask(job.GetSpec()), job.GetSpec().GetSelection().GetDirectories()
-		if mask == 0 {
+		if mask == 0 && w.state == nil {
+			w.classifyOtherJob(job)
+		}
+		if mask == 0 && !slices.Contains(w.abandonedJobIDs, job.GetId()) {
 			continue
 		}
 		index := slices.IndexFunc(w.batches, func(b *batch) bool {
@@ -286,7 +328,7 @@ func (w *watcher) submitBatch(ctx context.Context, b *batch, available *units.Mo
 	if len(b.directories) == 0 {
 		return false
 	}
-	spec := w.buildSpec(b.directories, b.mask)
+	spec := w.buildSubmittedSpec(b.directories, b.mask, w.Spec.ComputeFullMask()&^w.supersededMask)
 	if b.job != nil && spec.MaxCostNanodollars != nil { // An operator may have raised the cap.
 		spec.MaxCostNanodollars = new(max(spec.GetMaxCostNanodollars(), b.job.GetMaxCostNanodollars()))
 	}

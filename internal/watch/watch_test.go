@@ -314,3 +314,81 @@ func TestPartnerThatIsDownGetsOneJobOfItsOwn(t *testing.T) {
 		f.requireSubmissions(time.Hour, "2/ 3/ to b")
 	})
 }
+
+func TestJobForSomePartnersNamesTheOthers(t *testing.T) {
+	runInBubble(t, func(f *fixture) {
+		f.finishRuns(1, "x")
+		f.restartWatch()
+		f.requireSubmissions(time.Hour, "x/ to a b")
+		f.spec.Destinations[0].Rules[0].Glob = "done"
+		f.restartWatch()
+		f.requireSubmissions(time.Hour, "x/ to a")
+		all := &hopcopyv1.JobSpec{Destinations: f.jobs[1].Spec.ListAllDestinations()}
+		require.EqualExportedValues(t, &hopcopyv1.JobSpec{Destinations: f.spec.Destinations}, all)
+	})
+}
+
+func TestRefusedFiltersEndTheWatchWithoutDividingThePartners(t *testing.T) {
+	runInBubble(t, func(f *fixture) {
+		f.expectedErr = ErrFiltersRefused
+		f.endJob = func(job *hopcopyv1.Job) { job.State, job.StopCause = stateFailed, "filter_change" }
+		f.finishRuns(1, "x")
+		f.restartWatch()
+		f.requireSubmissions(time.Hour, "x/ to a b")
+	})
+}
+
+func TestRestartCancelsTheJobOfACorrectedOrRemovedDestination(t *testing.T) {
+	for name, test := range map[string]struct {
+		editSpec func(*hopcopyv1.JobSpec)
+		expected hopcopyv1.JobState
+	}{
+		"corrected": {func(spec *hopcopyv1.JobSpec) {
+			spec.Destinations = spec.Destinations[2:]
+			spec.Destinations[0].Url = "/corrected"
+		}, stateCanceled},
+		"removed": {func(spec *hopcopyv1.JobSpec) { spec.Destinations = spec.Destinations[:2] }, stateCanceled},
+		"another watch": {func(spec *hopcopyv1.JobSpec) {
+			spec.Destinations = []*hopcopyv1.Location{{Partner: "d", Region: "west", Url: "/d"}}
+		}, stateDone},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInBubble(t, func(f *fixture) {
+				f.finishRuns(1, "x")
+				f.restartWatch()
+				f.requireSubmissions(time.Hour, "x/ to a b")
+				f.addPartner("c", "**")
+				f.restartWatch()
+				f.requireSubmissions(testInterval, "x/ to c")
+				test.editSpec(f.spec)
+				f.restartWatch()
+				require.NotContains(t, f.takeSubmissions(time.Hour), "x/ to ")
+				require.Equal(t, test.expected, f.jobs[1].State)
+				require.Equal(t, test.expected == stateDone,
+					strings.Contains(strings.Join(f.log, "\n"), "run 'hopcopy job cancel job-1'"))
+			})
+		})
+	}
+}
+
+func TestWithdrawalHoldsBackItsPartnerOnlyUntilItIsRejected(t *testing.T) {
+	runInBubble(t, func(f *fixture) {
+		f.restartWatch()
+		time.Sleep(time.Hour)
+		withdrawal := &hopcopyv1.Job{
+			State: hopcopyv1.JobState_JOB_STATE_LISTING, SubmitTime: timestamppb.Now(),
+			Spec: &hopcopyv1.JobSpec{
+				Destinations: []*hopcopyv1.Location{{Url: "/b", Rules: []*hopcopyv1.FilterRule{{Glob: "typo"}}}},
+				Selection:    &hopcopyv1.Selection{DeleteRemoved: true, DeleteExcluded: true},
+			},
+		}
+		f.update(func() { f.jobs = append(f.jobs, withdrawal) })
+		f.finishRuns(1, "x")
+		f.requireSubmissions(time.Hour, "x/ to a")
+		f.update(func() { withdrawal.State = stateFailed })
+		f.requireSubmissions(time.Hour, "x/ to b")
+		f.finishRuns(1, "y")
+		f.requireSubmissions(time.Hour, "y/ to a b")
+		require.NotContains(t, strings.Join(f.log, "\n"), "gets nothing more")
+	})
+}

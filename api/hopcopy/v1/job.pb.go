@@ -3922,10 +3922,12 @@ type WatchState struct {
 	// What the month's spend and the reservations leave of it.
 	AvailableNanodollars int64 `protobuf:"varint,4,opt,name=available_nanodollars,json=availableNanodollars,proto3" json:"available_nanodollars,omitempty"`
 	// By destination: the submit time of the newest recent job that has withdrawn copies there, or was a watch's, under
-	// another filter. The Unix epoch if there is none.
+	// another filter, and has been admitted. The Unix epoch if there is none.
 	OtherFilterTimes []*timestamppb.Timestamp `protobuf:"bytes,5,rep,name=other_filter_times,json=otherFilterTimes,proto3" json:"other_filter_times,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The same for the unfinished jobs that have yet to be admitted, and may still be rejected.
+	PendingFilterTimes []*timestamppb.Timestamp `protobuf:"bytes,6,rep,name=pending_filter_times,json=pendingFilterTimes,proto3" json:"pending_filter_times,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *WatchState) Reset() {
@@ -3989,6 +3991,13 @@ func (x *WatchState) GetAvailableNanodollars() int64 {
 func (x *WatchState) GetOtherFilterTimes() []*timestamppb.Timestamp {
 	if x != nil {
 		return x.OtherFilterTimes
+	}
+	return nil
+}
+
+func (x *WatchState) GetPendingFilterTimes() []*timestamppb.Timestamp {
+	if x != nil {
+		return x.PendingFilterTimes
 	}
 	return nil
 }
@@ -4551,14 +4560,15 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x06probes\x18\x02 \x03(\v2\x0f.hopcopy.v1.JobR\x06probes\x12&\n" +
 	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"?\n" +
 	"\x14GetWatchStateRequest\x12'\n" +
-	"\x04spec\x18\x01 \x01(\v2\x13.hopcopy.v1.JobSpecR\x04spec\"\x9b\x03\n" +
+	"\x04spec\x18\x01 \x01(\v2\x13.hopcopy.v1.JobSpecR\x04spec\"\xe9\x03\n" +
 	"\n" +
 	"WatchState\x12S\n" +
 	"\x0fdelivered_masks\x18\x01 \x03(\v2*.hopcopy.v1.WatchState.DeliveredMasksEntryR\x0edeliveredMasks\x128\n" +
 	"\x0funfinished_jobs\x18\x02 \x03(\v2\x0f.hopcopy.v1.JobR\x0eunfinishedJobs\x12<\n" +
 	"\x1amonthly_budget_nanodollars\x18\x03 \x01(\x03R\x18monthlyBudgetNanodollars\x123\n" +
 	"\x15available_nanodollars\x18\x04 \x01(\x03R\x14availableNanodollars\x12H\n" +
-	"\x12other_filter_times\x18\x05 \x03(\v2\x1a.google.protobuf.TimestampR\x10otherFilterTimes\x1aA\n" +
+	"\x12other_filter_times\x18\x05 \x03(\v2\x1a.google.protobuf.TimestampR\x10otherFilterTimes\x12L\n" +
+	"\x14pending_filter_times\x18\x06 \x03(\v2\x1a.google.protobuf.TimestampR\x12pendingFilterTimes\x1aA\n" +
 	"\x13DeliveredMasksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x13\n" +
@@ -4744,33 +4754,34 @@ var file_hopcopy_v1_job_proto_depIdxs = []int32{
 	54, // 60: hopcopy.v1.WatchState.delivered_masks:type_name -> hopcopy.v1.WatchState.DeliveredMasksEntry
 	18, // 61: hopcopy.v1.WatchState.unfinished_jobs:type_name -> hopcopy.v1.Job
 	56, // 62: hopcopy.v1.WatchState.other_filter_times:type_name -> google.protobuf.Timestamp
-	45, // 63: hopcopy.v1.Cluster.nodes:type_name -> hopcopy.v1.Node
-	2,  // 64: hopcopy.v1.JobSpec.OmittedDestinationsEntry.value:type_name -> hopcopy.v1.Location
-	34, // 65: hopcopy.v1.JobService.SubmitJob:input_type -> hopcopy.v1.SubmitJobRequest
-	14, // 66: hopcopy.v1.JobService.UploadListPiece:input_type -> hopcopy.v1.ListPiece
-	36, // 67: hopcopy.v1.JobService.GetJob:input_type -> hopcopy.v1.GetJobRequest
-	39, // 68: hopcopy.v1.JobService.ListJobs:input_type -> hopcopy.v1.ListJobsRequest
-	35, // 69: hopcopy.v1.JobService.PauseJob:input_type -> hopcopy.v1.JobReference
-	37, // 70: hopcopy.v1.JobService.ResumeJob:input_type -> hopcopy.v1.ResumeJobRequest
-	35, // 71: hopcopy.v1.JobService.CancelJob:input_type -> hopcopy.v1.JobReference
-	38, // 72: hopcopy.v1.JobService.RecordRequiredCost:input_type -> hopcopy.v1.RecordRequiredCostRequest
-	41, // 73: hopcopy.v1.JobService.GetWatchState:input_type -> hopcopy.v1.GetWatchStateRequest
-	43, // 74: hopcopy.v1.JobService.GetCluster:input_type -> hopcopy.v1.GetClusterRequest
-	18, // 75: hopcopy.v1.JobService.SubmitJob:output_type -> hopcopy.v1.Job
-	15, // 76: hopcopy.v1.JobService.UploadListPiece:output_type -> hopcopy.v1.UploadListPieceResponse
-	18, // 77: hopcopy.v1.JobService.GetJob:output_type -> hopcopy.v1.Job
-	40, // 78: hopcopy.v1.JobService.ListJobs:output_type -> hopcopy.v1.ListJobsResponse
-	18, // 79: hopcopy.v1.JobService.PauseJob:output_type -> hopcopy.v1.Job
-	18, // 80: hopcopy.v1.JobService.ResumeJob:output_type -> hopcopy.v1.Job
-	18, // 81: hopcopy.v1.JobService.CancelJob:output_type -> hopcopy.v1.Job
-	18, // 82: hopcopy.v1.JobService.RecordRequiredCost:output_type -> hopcopy.v1.Job
-	42, // 83: hopcopy.v1.JobService.GetWatchState:output_type -> hopcopy.v1.WatchState
-	44, // 84: hopcopy.v1.JobService.GetCluster:output_type -> hopcopy.v1.Cluster
-	75, // [75:85] is the sub-list for method output_type
-	65, // [65:75] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	56, // 63: hopcopy.v1.WatchState.pending_filter_times:type_name -> google.protobuf.Timestamp
+	45, // 64: hopcopy.v1.Cluster.nodes:type_name -> hopcopy.v1.Node
+	2,  // 65: hopcopy.v1.JobSpec.OmittedDestinationsEntry.value:type_name -> hopcopy.v1.Location
+	34, // 66: hopcopy.v1.JobService.SubmitJob:input_type -> hopcopy.v1.SubmitJobRequest
+	14, // 67: hopcopy.v1.JobService.UploadListPiece:input_type -> hopcopy.v1.ListPiece
+	36, // 68: hopcopy.v1.JobService.GetJob:input_type -> hopcopy.v1.GetJobRequest
+	39, // 69: hopcopy.v1.JobService.ListJobs:input_type -> hopcopy.v1.ListJobsRequest
+	35, // 70: hopcopy.v1.JobService.PauseJob:input_type -> hopcopy.v1.JobReference
+	37, // 71: hopcopy.v1.JobService.ResumeJob:input_type -> hopcopy.v1.ResumeJobRequest
+	35, // 72: hopcopy.v1.JobService.CancelJob:input_type -> hopcopy.v1.JobReference
+	38, // 73: hopcopy.v1.JobService.RecordRequiredCost:input_type -> hopcopy.v1.RecordRequiredCostRequest
+	41, // 74: hopcopy.v1.JobService.GetWatchState:input_type -> hopcopy.v1.GetWatchStateRequest
+	43, // 75: hopcopy.v1.JobService.GetCluster:input_type -> hopcopy.v1.GetClusterRequest
+	18, // 76: hopcopy.v1.JobService.SubmitJob:output_type -> hopcopy.v1.Job
+	15, // 77: hopcopy.v1.JobService.UploadListPiece:output_type -> hopcopy.v1.UploadListPieceResponse
+	18, // 78: hopcopy.v1.JobService.GetJob:output_type -> hopcopy.v1.Job
+	40, // 79: hopcopy.v1.JobService.ListJobs:output_type -> hopcopy.v1.ListJobsResponse
+	18, // 80: hopcopy.v1.JobService.PauseJob:output_type -> hopcopy.v1.Job
+	18, // 81: hopcopy.v1.JobService.ResumeJob:output_type -> hopcopy.v1.Job
+	18, // 82: hopcopy.v1.JobService.CancelJob:output_type -> hopcopy.v1.Job
+	18, // 83: hopcopy.v1.JobService.RecordRequiredCost:output_type -> hopcopy.v1.Job
+	42, // 84: hopcopy.v1.JobService.GetWatchState:output_type -> hopcopy.v1.WatchState
+	44, // 85: hopcopy.v1.JobService.GetCluster:output_type -> hopcopy.v1.Cluster
+	76, // [76:86] is the sub-list for method output_type
+	66, // [66:76] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_hopcopy_v1_job_proto_init() }

@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -123,7 +124,7 @@ func (c *Commands) findUnfinishedJob(spec *hopcopyv1.JobSpec) (*job, error) {
 }
 
 func (c *Commands) createJob(spec *hopcopyv1.JobSpec) *job {
-	filterErr := c.cluster.checkFilters(spec)
+	filterCause, filterErr := c.cluster.checkFilters(spec)
 	j := newJob(c.cluster, &wire.JobRecord{
 		JobKey: c.cluster.ids.generateBytes(jobKeySize),
 		Job: &hopcopyv1.Job{
@@ -145,8 +146,9 @@ func (c *Commands) createJob(spec *hopcopyv1.JobSpec) *job {
 	j.activate()
 	inheritSlowLinks(j)
 	if filterErr != nil {
-		j.end(stateFailed, causeOther, filterErr.Error())
+		j.end(stateFailed, filterCause, filterErr.Error())
 	}
+	c.cluster.recipients.AddJob(j.record)
 	return j
 }
 
@@ -178,7 +180,7 @@ func (j *job) attach(spec *hopcopyv1.JobSpec) error {
 }
 
 func (j *job) resume(spec *hopcopyv1.JobSpec) error {
-	if err := checkNotificationBacklog(j); err != nil {
+	if err := cmp.Or(j.rejectWithdrawnKeys(), checkNotificationBacklog(j)); err != nil {
 		return err
 	}
 	if spec.MaxCostNanodollars != nil {

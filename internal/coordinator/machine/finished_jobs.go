@@ -114,6 +114,7 @@ func batchFinishedJobs(c *cluster) {
 	for _, j := range leaving {
 		c.output.deletePrefix(storage.FormatJobPrefix(j.id))
 		c.output.BatchedJobIDs = append(c.output.BatchedJobIDs, j.id)
+		c.recipients.ReleaseJob(j.id)
 	}
 	c.removeJobs(leaving...)
 	c.setFinishedTable(table)
@@ -171,15 +172,6 @@ func describeFinishedJobs(jobs []*job) (described []finished.Job) {
 // finished jobs on which a job with spec depends.
 func (c *cluster) listRecordsWithPredecessors(spec *hopcopyv1.JobSpec) []*wire.JobRecord {
 	return c.mergeRecords(c.finished.table.ListPredecessors(spec))
-}
-
-// checkFilters returns a selection.MistakeError if spec could disclose keys that earlier jobs kept from a destination.
-func (c *cluster) checkFilters(spec *hopcopyv1.JobSpec) error {
-	withdrawals := c.mergeRecords(c.finished.table.ListWithdrawals(spec))
-	if err := ownership.CheckWithdrawals(spec, slices.Values(withdrawals)); err != nil {
-		return err
-	}
-	return ownership.CheckFilters(spec, slices.Values(c.listRecordsWithPredecessors(spec)))
 }
 
 // mergeRecords returns summaries and the records of the machine's jobs, in submit order.

@@ -84,6 +84,9 @@ type job struct {
 	launchCount int
 	// recordedBootCount counts the boots in this term that called for a limit record.
 	recordedBootCount int
+	// needsWithdrawalCheck is set if a withdrawal may have been admitted since the job's rules were last checked.
+	// isWithdrawalAnnounced is set once the job, if it is an admitted withdrawal, has set that in the others.
+	needsWithdrawalCheck, isWithdrawalAnnounced bool
 	// isStopOverdue is set once this term has reported that the work store does not record the job's stop.
 	isStopOverdue bool
 	// restoreDays is the longest lifetime of a restored copy that a plan of this term has needed.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/fleet"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/ownership"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/spendcap"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
@@ -15,6 +16,8 @@ type jobTable struct {
 	jobs         []*job
 	jobsByID     map[string]*job
 	gatewaysByID map[string]ownedGateway
+	// recipients covers the finished jobs too. FinishRestore sets it.
+	recipients *ownership.Recipients
 }
 
 // ownedGateway is a gateway and its job.

@@ -34,6 +34,7 @@ func (j *job) reconcile() {
 	settleEarlierMonths(j)
 	fleet.ApplyTimeouts(j.fleet)
 	stopForbiddenGateways(j)
+	stopIfWithdrawn(j)
 	restartIfLinkIsMissing(j)
 	j.fleet.Provider.ExpireStops(j.chooseStopTimeout())
 	if isReleased := j.rollback.ResolveUnverifiedSpend(); isReleased {
@@ -72,6 +73,7 @@ func (j *job) reconcile() {
 	publishRecordedStop(j)
 	reportOverdueStop(j)
 	updateOverlay(j)
+	announceWithdrawal(j)
 }
 
 // stopIfBlocked stops a job that lacks money, or that has waited for too long.

@@ -101,6 +101,7 @@ func (m *Machine) FinishRestore(limitRecords []*wire.SpendLimitRecord) {
 	slices.SortStableFunc(m.cluster.jobs, func(a, b *job) int {
 		return a.record.Job.SubmitTime.AsTime().Compare(b.record.Job.SubmitTime.AsTime())
 	})
+	m.cluster.indexRecipients()
 	// The budget may be lower than it was, or a rollback may have restarted a job.
 	for _, j := range slices.Backward(m.cluster.listActiveJobs()) {
 		j.cap.ReserveBudget(j.AddEvent)

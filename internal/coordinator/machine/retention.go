@@ -53,6 +53,7 @@ func (m *Machine) HandleCollection(collection Collection) {
 		m.cluster.finished.collected = append(m.cluster.finished.collected, collection)
 	case collection.IsFinal:
 		m.cluster.removeJobs(j)
+		m.cluster.recipients.ReleaseJob(j.id)
 		m.cluster.output.deletePrefix(storage.FormatJobPrefix(j.id))
 		m.cluster.output.RemovedJobIDs = append(m.cluster.output.RemovedJobIDs, j.id)
 	default:

@@ -10,6 +10,7 @@ const (
 	causeRequest       = wire.StopCause_STOP_CAUSE_REQUEST
 	causeCap           = wire.StopCause_STOP_CAUSE_CAP
 	causeMonthlyBudget = wire.StopCause_STOP_CAUSE_MONTHLY_BUDGET
+	causeFilterChange  = wire.StopCause_STOP_CAUSE_FILTER_CHANGE
 )
 
 func selectCause(isCapTooLow bool) wire.StopCause {

@@ -27,8 +27,9 @@ type file struct {
 	directories map[string]bool
 	// coveredUntil means that each job at the target that was submitted earlier has ended, and is applied to directories.
 	coveredUntil time.Time
-	// otherFilterTime is an element of WatchState.other_filter_times. It is not stored.
-	otherFilterTime time.Time
+	// otherFilterTime and pendingFilterTime are elements of WatchState.other_filter_times and pending_filter_times. They
+	// are not stored.
+	otherFilterTime, pendingFilterTime time.Time
 }
 
 // readFile takes a corrupt file, or one of another filter, for an empty one. The retained jobs restore it, and a
@@ -41,7 +42,7 @@ func readFile(ctx context.Context, work store.Metadata, spec *hopcopyv1.JobSpec,
 		),
 		filterID:     selection.ComputeID(spec.GetSelection(), spec.GetDestinations()[index]),
 		directories:  map[string]bool{},
-		coveredUntil: time.Unix(0, 0), otherFilterTime: time.Unix(0, 0),
+		coveredUntil: time.Unix(0, 0), otherFilterTime: time.Unix(0, 0), pendingFilterTime: time.Unix(0, 0),
 	}
 	content, err := work.ReadMetadata(ctx, Directory+"/"+f.targetID)
 	var reader *recordfile.Reader

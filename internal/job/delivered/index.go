@@ -111,6 +111,7 @@ func ReadState(ctx context.Context, work store.Metadata, spec *hopcopyv1.JobSpec
 	}
 	for index, f := range files {
 		state.OtherFilterTimes = append(state.OtherFilterTimes, timestamppb.New(f.otherFilterTime))
+		state.PendingFilterTimes = append(state.PendingFilterTimes, timestamppb.New(f.pendingFilterTime))
 		for directory := range f.directories {
 			state.DeliveredMasks[directory] |= 1 << index
 		}

@@ -66,13 +66,18 @@ func (f *file) replayJobs(jobs []*hopcopyv1.Job, spec *hopcopyv1.JobSpec, destin
 	f.advanceCoverage(coveredUntil, deletions)
 }
 
-// recordOtherFilter updates otherFilterTime if job, at its destination at index, supersedes the filter of a watch.
+// recordOtherFilter updates otherFilterTime or pendingFilterTime if job, at its destination at index, supersedes the
+// filter of a watch. A job that has ended before its admission has changed nothing.
 func (f *file) recordOtherFilter(job *hopcopyv1.Job, index int, watchSpec *hopcopyv1.JobSpec) {
 	spec := job.GetSpec()
 	isOwnTarget := IsWatchJob(job, watchSpec) && computeTargetID(spec, index) == f.targetID
-	if (spec.GetSelection().GetDeleteExcluded() || isOwnTarget) &&
-		selection.ComputeID(spec.GetSelection(), spec.GetDestinations()[index]) != f.filterID {
+	switch {
+	case !spec.GetSelection().GetDeleteExcluded() && !isOwnTarget:
+	case selection.ComputeID(spec.GetSelection(), spec.GetDestinations()[index]) == f.filterID:
+	case job.HasPassedAdmission():
 		f.otherFilterTime = job.GetSubmitTime().AsTime()
+	case job.GetState().IsUnfinished():
+		f.pendingFilterTime = job.GetSubmitTime().AsTime()
 	}
 }
 

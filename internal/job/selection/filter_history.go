@@ -18,6 +18,8 @@ const (
 	allKeysFilterID FilterID = "all"
 	// filterHashSize is short, because a partner can read the IDs of the other partners' filters.
 	filterHashSize = 4
+
+	lastJobRestriction = "its last job had a filter"
 )
 
 // Filters describes the destination filters of a job, as seen from one destination.
@@ -43,8 +45,8 @@ func computeFilterID(rules []*hopcopyv1.FilterRule) FilterID {
 // DescribeFilters returns the filters of spec for the destination at destinationIndex.
 func DescribeFilters(spec *hopcopyv1.JobSpec, destinationIndex int) *Filters {
 	filters := &Filters{}
-	for index, destination := range spec.GetDestinations() {
-		if id := computeFilterID(destination.GetRules()); index == destinationIndex {
+	for _, destination := range spec.ListAllDestinations() {
+		if id := computeFilterID(destination.GetRules()); destination == spec.GetDestinations()[destinationIndex] {
 			filters.Own, filters.Partner = id, destination.GetPartner()
 		} else if id != noFilterID {
 			filters.Others = append(filters.Others, id)
@@ -70,18 +72,17 @@ type LastJob struct {
 	// SelectionID is the result of ComputeID.
 	SelectionID  string
 	IsUnreadable bool
-	// IsOtherLocation means that the job had the destination's partner, but wrote elsewhere.
-	IsOtherLocation bool
 }
 
 // CheckFilterChange returns a MistakeError if the destination at destinationIndex was restricted in last, and its
 // filter in spec is missing or has come from another destination. Both result from a change in the order of the
-// destinations, and would disclose keys.
+// destinations, and would disclose keys. It is the check against a destination's own record, which binds the jobs of
+// other clusters too.
 func CheckFilterChange(last LastJob, spec *hopcopyv1.JobSpec, destinationIndex int) error {
 	current := DescribeFilters(spec, destinationIndex)
 	isMissing := current.Own == noFilterID
 	var isMisassigned bool
-	restriction := "its last job had a filter"
+	restriction := lastJobRestriction
 	switch previous := last.Filters; {
 	case last.IsUnreadable:
 		restriction = "the record of its last job is unreadable"
@@ -99,43 +100,67 @@ func CheckFilterChange(last LastJob, spec *hopcopyv1.JobSpec, destinationIndex i
 	case previous.Own == noFilterID || previous.Own == allKeysFilterID || previous.Own == current.Own:
 		return nil
 	case previous.Partner != "" && current.Partner != "" && !isMissing:
-		return wrapMistake(checkNamedFilterChange(last, current))
+		return checkNamedFilterChange(previous, current, destinationIndex)
 	default:
 		isMisassigned = current.countOthers(current.Own) < previous.countOthers(current.Own)
 	}
-	switch number := destinationIndex + 1; {
-	case isMisassigned && current.Partner != "":
-		return wrapMistake(newMovedFilterError(current.Partner))
-	case isMissing:
-		return wrapMistake(fmt.Errorf("%s, and this job has no --destination-filter %d=FILE; "+
-			"check each INDEX against the order of the destinations, or pass a FILE with the rule '+ **' to send every key",
-			restriction, number))
+	switch {
+	case isMissing && (!isMisassigned || current.Partner == ""):
+		return newMissingFilterError(restriction, destinationIndex)
 	case isMisassigned:
-		return wrapMistake(fmt.Errorf("%s, and this job moves filters between destinations; "+
-			"check --destination-filter %d=FILE against the order of the destinations, "+
-			"or confirm it by making '- /.hopcopy/' the first rule of FILE", restriction, number))
+		return newMovedFilterError(restriction, current.Partner, destinationIndex)
 	}
 	return nil
 }
 
-// checkNamedFilterChange lets a restricted partner change its filter, unless its name or its destination changes in the
-// same job, or it exchanges its filter with another partner.
-func checkNamedFilterChange(last LastJob, current *Filters) error {
-	switch previous := last.Filters; {
-	case last.IsOtherLocation:
-		return fmt.Errorf("partner %s has another destination and another filter than in its last job; "+
-			"if that is intended, give it a new name", current.Partner)
+// checkNamedFilterChange lets a restricted partner change its filter, unless its name changes in the same job, or it
+// exchanges its filter with another partner.
+func checkNamedFilterChange(previous, current *Filters, destinationIndex int) error {
+	switch {
 	case previous.Partner != current.Partner:
-		return fmt.Errorf("partner %s has the destination that partner %s had, and another filter; "+
-			"if that is intended, keep the name %[2]s for one job", current.Partner, previous.Partner)
+		return NewRenamedPartnerError(previous.Partner, current.Partner)
 	case current.countOthers(current.Own) < previous.countOthers(current.Own) &&
 		current.countOthers(previous.Own) > previous.countOthers(previous.Own):
-		return newMovedFilterError(current.Partner)
+		return NewMovedFilterError(current.Partner, destinationIndex)
 	}
 	return nil
 }
 
-func newMovedFilterError(partner string) error {
-	return fmt.Errorf("partner %s has the filter that another destination had in its last job; "+
-		"if that is intended, make '- /.hopcopy/' its first rule", partner)
+// NewRenamedPartnerError returns the MistakeError for a restricted destination with another partner and another filter.
+func NewRenamedPartnerError(previousPartner, partner string) error {
+	return wrapMistake(fmt.Errorf("partner %s has the destination that partner %s had, and another filter; "+
+		"if that is intended, keep the name %[2]s for one job", partner, previousPartner))
+}
+
+// NewMovedPartnerError returns the MistakeError for a restricted partner with another destination and another filter.
+func NewMovedPartnerError(partner string) error {
+	return wrapMistake(fmt.Errorf("partner %s has another destination and another filter than in its last job; "+
+		"if that is intended, give it a new name", partner))
+}
+
+// NewMissingFilterError returns the MistakeError for a restricted destination without a filter.
+func NewMissingFilterError(destinationIndex int) error {
+	return newMissingFilterError(lastJobRestriction, destinationIndex)
+}
+
+func newMissingFilterError(restriction string, destinationIndex int) error {
+	return wrapMistake(fmt.Errorf("%s, and this job has no --destination-filter %d=FILE; "+
+		"check each INDEX against the order of the destinations, or pass a FILE with the rule '+ **' to send every key",
+		restriction, destinationIndex+1))
+}
+
+// NewMovedFilterError returns the MistakeError for a restricted destination with the rules of another one. partner may
+// be empty.
+func NewMovedFilterError(partner string, destinationIndex int) error {
+	return newMovedFilterError(lastJobRestriction, partner, destinationIndex)
+}
+
+func newMovedFilterError(restriction, partner string, destinationIndex int) error {
+	if partner != "" {
+		return wrapMistake(fmt.Errorf("partner %s has the filter that another destination had in its last job, or rules "+
+			"of it; if that is intended, insert '- %s' before its first rule", partner, confirmationGlob))
+	}
+	return wrapMistake(fmt.Errorf("%s, and this job moves filters between destinations; "+
+		"check --destination-filter %d=FILE against the order of the destinations, "+
+		"or confirm it by inserting '- %s' before the first rule of FILE", restriction, destinationIndex+1, confirmationGlob))
 }

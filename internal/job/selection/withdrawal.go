@@ -53,13 +53,17 @@ func NewWithdrawal(jobID string, recordTime time.Time, spec *hopcopyv1.JobSpec, 
 	return w
 }
 
+func isCatchAllGlob(pattern string) bool {
+	return pattern == "*" || pattern == "**" || pattern == "/**"
+}
+
 // hashRule returns the rule's sign, followed by a hash of salt and its glob.
 func hashRule(salt string, filter *hopcopyv1.FilterRule) string {
 	sign := "+"
 	if filter.GetExclude() {
 		sign = "-"
 	}
-	if slices.Contains([]string{"*", "**", "/**"}, filter.GetGlob()) {
+	if isCatchAllGlob(filter.GetGlob()) {
 		return sign + "all"
 	}
 	digest := checksum.HashObject([]byte(salt + " " + filter.GetGlob()))
@@ -69,10 +73,15 @@ func hashRule(salt string, filter *hopcopyv1.FilterRule) string {
 // CheckJob returns a MistakeError unless the rules of spec provably select, at the destination at destinationIndex, no
 // key that w excludes. If one of the two roots is below the other, rootPrefix is its path there, with a trailing "/".
 func (w *Withdrawal) CheckJob(spec *hopcopyv1.JobSpec, destinationIndex int, rootPrefix string) error {
-	destination := spec.GetDestinations()[destinationIndex]
-	if w == nil || destination.GetResendsWithdrawn() || spec.GetVerification() != nil {
+	if w == nil || spec.GetDestinations()[destinationIndex].GetResendsWithdrawn() || spec.GetVerification() != nil {
 		return nil
 	}
+	return w.CheckRules(spec, destinationIndex, rootPrefix)
+}
+
+// CheckRules is CheckJob that ignores ResendsWithdrawn, which does not override a withdrawal that follows the job.
+func (w *Withdrawal) CheckRules(spec *hopcopyv1.JobSpec, destinationIndex int, rootPrefix string) error {
+	destination := spec.GetDestinations()[destinationIndex]
 	name := cmp.Or(destination.GetPartner(), fmt.Sprint(destinationIndex+1))
 	override := "to send what it has excluded, run cp once with --resend-withdrawn " + name
 	if w.IsUnreadable {

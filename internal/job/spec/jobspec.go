@@ -12,6 +12,7 @@ import (
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/job/identity"
+	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/selection"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
 	"github.com/hopcopy/hopcopy/internal/plan/quote"
@@ -80,11 +81,23 @@ func validatePaths(spec *hopcopyv1.JobSpec, hasSeparateMachines bool) error {
 }
 
 func validateDelivery(spec *hopcopyv1.JobSpec) error {
-	err := selection.ValidateDelivery(spec)
+	err := cmp.Or(selection.ValidateDelivery(spec), validateOmittedDestinations(spec))
 	for _, destination := range spec.GetDestinations() {
 		err = cmp.Or(err, rejectAbsoluteGlobs(&hopcopyv1.Selection{Rules: destination.GetRules()}, spec.GetSource().GetUrl()))
 	}
 	return err
+}
+
+// validateOmittedDestinations bounds their number. No job compiles their rules or opens their stores.
+func validateOmittedDestinations(spec *hopcopyv1.JobSpec) error {
+	count := len(spec.GetDestinations()) + len(spec.GetOmittedDestinations())
+	for index := range spec.GetOmittedDestinations() {
+		if count > manifest.MaxDestinationCount || int64(index) >= int64(count) {
+			return fmt.Errorf("omitted_destinations has the index %d among %d destinations, expected a lower index and "+
+				"at most %d destinations", index, count, manifest.MaxDestinationCount)
+		}
+	}
+	return nil
 }
 
 func validateProbe(spec *hopcopyv1.JobSpec) error {

@@ -15,7 +15,7 @@ func isRestricting(rules []history.Rule) bool {
 // isFilterRefused reports whether root refuses the job, because its filter may have been lost or exchanged.
 // It must precede the job's first request.
 func (j *Job) isFilterRefused(root history.Path) certainty {
-	answer := max(j.checkLastFilter(root, root), j.checkLastDelivery(root))
+	answer := max(j.checkLastFilter(root, root), j.checkLastDelivery(root), j.checkOtherRoots(root))
 	if len(j.Filters[root]) > 0 {
 		return answer
 	}
@@ -74,6 +74,44 @@ func (j *Job) checkLastDelivery(root history.Path) certainty {
 	return combineAnswers(append(answers, no))
 }
 
+// checkOtherRoots reports whether a restricted sibling of root, or its partner's filter at another root, may refuse the job.
+func (j *Job) checkOtherRoots(root history.Path) (answer certainty) {
+	getParent := func(p history.Path) string { return path.Dir(path.Clean(string(p))) }
+	for _, earlier := range j.model.jobs[:len(j.model.jobs)-1] {
+		for _, other := range earlier.Destinations {
+			switch {
+			case other == root || other.GetBucket() != root.GetBucket() || !isRestricting(earlier.Filters[other]):
+			case j.PartnerPrefix != "" && j.PartnerPrefix == earlier.PartnerPrefix &&
+				!slices.Equal(j.Filters[root], earlier.Filters[other]):
+				return maybe
+			case getParent(other) == getParent(root):
+				answer = max(answer, min(maybe, j.compareFilters(earlier, other, j.Filters[root])))
+			}
+		}
+	}
+	return answer
+}
+
+// isStoppedByWithdrawal reports whether the job has failed for the rules of another job's withdrawal from the same bucket.
+func (j *Job) isStoppedByWithdrawal(result Result) bool {
+	if result.State != StateFailed || !strings.Contains(result.Reason, "could send keys that were withdrawn") {
+		return false
+	}
+	for _, other := range j.model.jobs {
+		for _, root := range other.Destinations {
+			isOtherSelection := func(own history.Path) bool {
+				return own.GetBucket() == root.GetBucket() &&
+					(own != root || !slices.Equal(j.Rules, other.Rules) || !slices.Equal(j.Filters[own], other.Filters[root]))
+			}
+			if other.DeletesExcluded && other != j && !other.SubmitTime.Before(j.SubmitTime) &&
+				slices.ContainsFunc(j.Destinations, isOtherSelection) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func combineAnswers(answers []certainty) certainty {
 	if slices.Min(answers) != slices.Max(answers) {
 		return maybe
@@ -91,9 +129,18 @@ func (j *Job) compareFilters(earlier *Job, root history.Path, filter []history.R
 		// Another filter, and another partner's name. A copy between the same two trees may count too.
 		return max(maybe, convertToCertainty(slices.Contains(j.Destinations, root)))
 	}
-	for _, other := range earlier.Destinations {
-		if slices.Equal(filter, earlier.Filters[other]) {
-			return maybe
+	// The destination may gain a rule of another one, or pass it one of its own.
+	for _, job := range j.model.jobs {
+		for _, other := range job.Destinations {
+			isShared := func(rule history.Rule) bool {
+				return slices.Contains(filter, rule) || job == j && slices.Contains(earlier.Filters[root], rule)
+			}
+			// A filter that ends with an exclude rule, or none, includes all other keys.
+			gainsOtherKeys := job == j && isRestricting(j.Filters[other]) &&
+				(!isRestricting(filter) || filter[len(filter)-1].IsExclude)
+			if other != root && (slices.ContainsFunc(job.Filters[other], isShared) || gainsOtherKeys) {
+				return maybe
+			}
 		}
 	}
 	return no

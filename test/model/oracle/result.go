@@ -47,14 +47,15 @@ func (j *Job) CheckResult(result Result) {
 	}
 	isComplete := result.State == StateDone ||
 		result.State == StateFailed && hasFailedKey
-	if result.State == StateFailed && j.mayBeEmpty() || j.isStoppedBySentinel(result) {
+	isStopped := j.isStoppedBySentinel(result) || j.isStoppedByWithdrawal(result)
+	if result.State == StateFailed && j.mayBeEmpty() || isStopped {
 		isComplete = false // A later listing may have failed the job, after an earlier one had failed a key.
 	}
 	switch {
 	case result.State == StateDone && hasFailedKey:
 		m.AddViolation("done with a failed key", "%v", result.RowsByPath)
 	case isComplete && j.isRefused != yes, result.State == StateCanceled && result.IsCancelRequested:
-	case result.State == StateFailed && !isComplete && j.mayBeEmpty(), j.isStoppedBySentinel(result):
+	case result.State == StateFailed && !isComplete && j.mayBeEmpty(), isStopped:
 	case result.State == StateFailed && !isComplete && j.isRefused != no,
 		result.State == StateRefused && (j.MaxCostUSD < history.GenerousCostUSD || j.lacksRoute):
 		j.checkNoChange()

@@ -76,7 +76,7 @@ func summarizeRecord(record *wire.JobRecord) *wire.JobRecord {
 		Outcome: record.Outcome, EndUnixNanos: record.EndUnixNanos, AnsweredMask: record.AnsweredMask,
 		RequestIds: record.RequestIds, RequestSpecHashes: record.RequestSpecHashes,
 	}
-	if job.AdmittedPlan != nil {
+	if job.AdmittedPlan != nil || record.IsAdmitted {
 		summary.Job.AdmittedPlan = &hopcopyv1.Plan{}
 	}
 	return summary
@@ -126,8 +126,7 @@ func ReplaceSummaries(previous *wire.FinishedBatch, summaries []*wire.JobRecord)
 
 // listKeys returns what a job is looked up by, apart from its ID.
 func listKeys(summary *wire.JobRecord) []string {
-	keys := slices.Concat(ownership.ListHistoryKeys(summary.Job.Spec), outage.ListAnswerKeys(summary),
-		ownership.ListWithdrawalKeys(summary.Job.Spec))
+	keys := slices.Concat(ownership.ListHistoryKeys(summary.Job.Spec), outage.ListAnswerKeys(summary))
 	for _, id := range summary.RequestIds {
 		keys = append(keys, formatRequestKey(id))
 	}

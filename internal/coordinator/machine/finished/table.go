@@ -135,31 +135,15 @@ func (t Table) ListPredecessors(spec *hopcopyv1.JobSpec) (predecessors []*wire.J
 	return predecessors
 }
 
-// ListWithdrawals returns summaries that include, for each destination of spec, the last withdrawal at its root and all
-// later ones above and below it.
-func (t Table) ListWithdrawals(spec *hopcopyv1.JobSpec) (withdrawals []*wire.JobRecord) {
-	for _, destination := range spec.GetDestinations() {
-		var hashes []uint64
-		for _, key := range ownership.ListWithdrawalLookupKeys(destination) {
-			hashes = append(hashes, HashKey(key))
-		}
-		var lastUnixNanos int64
-		for _, batch := range slices.Backward(t) {
-			if batch.LastSubmitUnixNanos < lastUnixNanos ||
-				!slices.ContainsFunc(hashes, func(hash uint64) bool { return containsHash(batch.KeyHashes, hash) }) {
-				continue
-			}
-			for _, summary := range ListSummaries(batch) {
-				for _, related := range ownership.ListRelatedWithdrawals(summary, destination) {
-					withdrawals = append(withdrawals, summary)
-					if related.RootPrefix == "" {
-						lastUnixNanos = max(lastUnixNanos, summary.Job.SubmitTime.AsTime().UnixNano())
-					}
-				}
+// IterateSummaries yields the summary of each job.
+func (t Table) IterateSummaries(yield func(*wire.JobRecord) bool) {
+	for _, batch := range t {
+		for _, summary := range ListSummaries(batch) {
+			if !yield(summary) {
+				return
 			}
 		}
 	}
-	return withdrawals
 }
 
 // ListLatestEnds returns the IDs and end times of at least minCount jobs that are no dry runs, newest batch first, or of

@@ -1,88 +1,171 @@
 package ownership
 
 import (
+	"cmp"
 	"fmt"
-	"iter"
+	"slices"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/job/selection"
-	"github.com/hopcopy/hopcopy/internal/store/storeurl"
-	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// A mapping is a source and a destination without the directory names in which both end. The copies of runs to inbox,
-// of runs/41 to inbox/41 and of runs/42 to inbox/42 have one mapping, and so count as deliveries to one partner.
-type mapping struct{ sourceURL, destinationURL string }
-
-func findMapping(sourceURL, destinationURL string) mapping {
-	for _, sourceRoot := range storeurl.ListAncestors(sourceURL) {
-		for _, destinationRoot := range storeurl.ListAncestors(destinationURL) {
-			if m := (mapping{sourceRoot, destinationRoot}); m.containsCopy(sourceURL, destinationURL) {
-				return m
-			}
-		}
-	}
-	return mapping{sourceURL, destinationURL}
+// A recipient is a destination of the job that is being checked.
+type recipient struct {
+	*delivery
+	hasFilter bool
+	// previous is the delivery that this one continues, or nil. origin is the kind of the scope that has it.
+	previous *delivery
+	origin   scopeKind
+	change   selection.FilterChange
 }
 
-func (m mapping) containsCopy(sourceURL, destinationURL string) bool {
-	destinationPrefix, isInside := storeurl.CutLocation(m.destinationURL, destinationURL)
-	if !isInside {
-		return false
+// A recipientList holds the destinations of one job, with those that it omits.
+type recipientList []*recipient
+
+func describeRecipients(spec *hopcopyv1.JobSpec) (list recipientList) {
+	for index, destination := range spec.ListAllDestinations() {
+		d := describeDelivery(spec.GetSource(), destination)
+		d.index = index
+		list = append(list, &recipient{delivery: d, hasFilter: len(destination.GetRules()) > 0})
 	}
-	sourcePrefix, isInside := storeurl.CutLocation(m.sourceURL, sourceURL)
-	return isInside && sourcePrefix == destinationPrefix
+	return list
 }
 
-// CheckFilters returns a selection.MistakeError if a destination of spec has lost or exchanged the filter of the last
-// job with its location, its mapping or its partner. records are in submit order. Unlike the destination's own record of
-// its filter, they cover new directories, and depend on nothing that the partner can hide or delete.
-func CheckFilters(spec *hopcopyv1.JobSpec, records iter.Seq[*wire.JobRecord]) error {
-	for index, destination := range spec.GetDestinations() {
-		lastJob, lastIndex, isOtherLocation := findLastDelivery(spec.GetSource().GetUrl(), destination, records)
-		if lastJob == nil {
-			continue
+func (l recipientList) hasLocation(d *delivery) bool {
+	return slices.ContainsFunc(l, func(c *recipient) bool { return c.hasSameLocation(d) })
+}
+
+// hasRecipient reports whether a destination of l has the location, the mapping or the partner of d, or continues d.
+func (l recipientList) hasRecipient(d *delivery) bool {
+	return l.hasLocation(d) || slices.ContainsFunc(l, func(c *recipient) bool {
+		return c.previous == d || c.getMappingScope() == d.getMappingScope() && c.mayShareServer(d) ||
+			c.location.Partner != "" && c.location.Partner == d.location.Partner
+	})
+}
+
+// CheckFilters returns a selection.MistakeError if a destination of the new job with spec has lost its filter, or has
+// that of another recipient. The omitted destinations count too, so no division of a job changes the result.
+func (r *Recipients) CheckFilters(spec *hopcopyv1.JobSpec) error {
+	list := describeRecipients(spec)
+	for _, c := range list {
+		if c.previous, c.origin = r.findPrevious(c.delivery, list); c.previous != nil {
+			c.change = selection.CompareFilters(c.previous.filter, c.filter)
 		}
-		last := selection.LastJob{
-			Filters: selection.DescribeFilters(lastJob.GetSpec(), lastIndex), IsOtherLocation: isOtherLocation,
-		}
-		if err := selection.CheckFilterChange(last, spec, index); err != nil {
-			return fmt.Errorf("destination %q follows job %s to %q: %w",
-				destination.GetUrl(), lastJob.GetId(), lastJob.GetSpec().GetDestinations()[lastIndex].GetUrl(), err)
+	}
+	for _, c := range list {
+		if last, err := r.checkFilter(c, list); err != nil {
+			return fmt.Errorf("destination %q follows job %s to %q: %w", c.location.Url, last.job.id, last.location.Url, err)
 		}
 	}
 	return nil
 }
 
-// findLastDelivery returns the last job with the location or the mapping of destination. If there is none, it returns
-// the last one from the same source with its partner, and isOtherLocation.
-func findLastDelivery(
-	sourceURL string, destination *hopcopyv1.Location, records iter.Seq[*wire.JobRecord],
-) (lastJob *hopcopyv1.Job, lastIndex int, isOtherLocation bool) {
-	m := findMapping(sourceURL, destination.GetUrl())
-	for record := range records {
-		if !mayDeliver(record) {
-			continue
-		}
-		spec := record.GetJob().GetSpec()
-		for index, other := range spec.GetDestinations() {
-			switch {
-			case other.GetRegion() == destination.GetRegion() && (m.containsCopy(spec.GetSource().GetUrl(), other.GetUrl()) ||
-				storeurl.IsSameLocation(other.GetUrl(), destination.GetUrl())):
-				lastJob, lastIndex, isOtherLocation = record.GetJob(), index, false
-			case (lastJob == nil || isOtherLocation) && other.GetPartner() != "" &&
-				other.GetPartner() == destination.GetPartner() && storeurl.IsSameLocation(spec.GetSource().GetUrl(), sourceURL):
-				lastJob, lastIndex, isOtherLocation = record.GetJob(), index, true
-			}
-		}
+// findPrevious returns the last delivery with the location or the mapping of d, or else with its partner, or else to a
+// restricted sibling that list lacks.
+func (r *Recipients) findPrevious(d *delivery, list recipientList) (*delivery, scopeKind) {
+	last := selectLater(
+		r.findLast(d.getLocationScope(), d.mayShareServer),
+		r.findLast(d.getMappingScope(), d.mayShareServer),
+	)
+	if last != nil {
+		return last, scopeLocation
 	}
-	return lastJob, lastIndex, isOtherLocation
+	if last = r.findLastOfPartner(d); last != nil {
+		return last, scopePartner
+	}
+	return r.findLast(d.getSiblingScope(), func(sibling *delivery) bool {
+		return d.mayShareServer(sibling) && r.isLastAtLocation(sibling) && !list.hasLocation(sibling)
+	}), scopeChildren
 }
 
-// mayDeliver excludes dry runs and the jobs that have ended before their admission, as one with a wrong filter does.
-func mayDeliver(record *wire.JobRecord) bool {
-	job := record.GetJob()
-	hasEnded := job.GetState().IsTerminal() || record.GetOutcome().IsTerminal()
-	isDone := job.GetState() == hopcopyv1.JobState_JOB_STATE_DONE
-	return !job.GetSpec().GetDryRun() && (!hasEnded || isDone || job.GetAdmittedPlan() != nil)
+func (r *Recipients) findLastOfPartner(d *delivery) *delivery {
+	return r.findLast(d.getPartnerScope(), func(*delivery) bool { return true })
+}
+
+func (r *Recipients) isLastAtLocation(d *delivery) bool {
+	return r.findLast(d.getLocationScope(), d.mayShareServer) == d
+}
+
+// checkFilter returns, with an error, the delivery whose filter c violates.
+func (r *Recipients) checkFilter(c *recipient, list recipientList) (*delivery, error) {
+	previous, partner := c.previous, c.location.Partner
+	if !c.hasFilter {
+		if last := r.findRestriction(c); last != nil {
+			return last, selection.NewMissingFilterError(c.index)
+		}
+		return nil, nil
+	}
+	switch {
+	case previous == nil || !previous.filter.IsRestricted() || previous.filter.GetKey() == c.filter.GetKey():
+	case c.origin == scopeChildren && partner != "": // A new name is a new recipient.
+	case c.origin == scopePartner:
+		return previous, selection.NewMovedPartnerError(partner)
+	case partner != "" && previous.location.Partner != "" && previous.location.Partner != partner:
+		return previous, selection.NewRenamedPartnerError(previous.location.Partner, partner)
+	case c.change.MayWiden() && (list.hasExchange(c) || r.hasAdoptedFilter(c, list)):
+		return previous, selection.NewMovedFilterError(partner, c.index)
+	}
+	return nil, nil
+}
+
+// findRestriction returns a restricted delivery that c continues, or a later one to its partner, above it or below it.
+func (r *Recipients) findRestriction(c *recipient) *delivery {
+	if c.previous != nil && c.previous.filter.IsRestricted() {
+		return c.previous
+	}
+	candidates := []*delivery{
+		r.findLastOfPartner(c.delivery),
+		r.findLast(c.getDirectoryScope(scopeDescendants, c.url), func(nested *delivery) bool {
+			return c.mayShareServer(nested) && r.isLastAtLocation(nested)
+		}),
+	}
+	for _, ancestor := range c.listAncestors() {
+		candidates = append(candidates, r.findLast(c.getDirectoryScope(scopeLocation, ancestor), c.mayShareServer))
+	}
+	for _, d := range candidates {
+		if d != nil && d.filter.IsRestricted() && d.getTime().After(c.previous.getTime()) {
+			return d
+		}
+	}
+	return nil
+}
+
+// hasExchange reports whether c gains, without a confirmation, what another destination of l gives up.
+func (l recipientList) hasExchange(c *recipient) bool {
+	return slices.ContainsFunc(l, func(other *recipient) bool {
+		return other.previous != nil && other.previous != c.previous && c.change.TakesShareFrom(other.change) &&
+			!c.change.IsConfirmed(other.previous.filter)
+	})
+}
+
+// hasAdoptedFilter reports whether c takes, without a confirmation, the last filter of a recipient that list lacks: any
+// other partner, or a destination of the same source. It takes time linear in the number of recipients.
+func (r *Recipients) hasAdoptedFilter(c *recipient, list recipientList) bool {
+	isCandidate := false // Filters are fewer than recipients, and faster to visit.
+	for _, filter := range r.filters {
+		isCandidate = isCandidate || c.filter.HasSameRules(filter) || c.change.AdoptsFilter(filter)
+	}
+	if !isCandidate {
+		return false
+	}
+	siblingScope := c.getSiblingScope()
+	for s := range r.deliveries {
+		if s.isWithdrawal || s.kind != scopePartner && s.kind != scopeMapping {
+			continue
+		}
+		other := r.findLast(s, func(d *delivery) bool { return s.kind == scopePartner || d.location.Partner == "" })
+		if other == nil {
+			continue
+		}
+		areNamed := c.location.Partner != "" && other.location.Partner != ""
+		isRelated := areNamed || other.sourceURL == c.sourceURL || other.mapping.sourceURL == c.mapping.sourceURL
+		// The removal of a destination from a command line shifts even the filter "+ **" to the next one.
+		isShifted := cmp.Or(c.location.Partner, other.location.Partner) == "" && other.job == c.previous.job &&
+			c.filter.HasSameRules(other.filter)
+		if isRelated && (isShifted || c.change.AdoptsFilter(other.filter)) && !c.change.IsConfirmed(other.filter) &&
+			!list.hasRecipient(other) && (c.origin != scopeChildren || other.getSiblingScope() != siblingScope) {
+			return true
+		}
+	}
+	return false
 }

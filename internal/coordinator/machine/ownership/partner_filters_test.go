@@ -1,52 +1,255 @@
 package ownership
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// buildPartnerSpec takes destinations of the form PARTNER:DIRECTORY:GLOB, separated by spaces.
-func buildPartnerSpec(destinations string) *hopcopyv1.JobSpec {
-	spec := &hopcopyv1.JobSpec{Source: &hopcopyv1.Location{Url: "/runs"}}
-	for destination := range strings.FieldsSeq(destinations) {
-		fields := strings.Split(destination, ":")
-		location := &hopcopyv1.Location{Partner: fields[0], Url: "/" + fields[1]}
-		if fields[2] != "" {
-			location.Rules = []*hopcopyv1.FilterRule{{Glob: fields[2]}}
+const testRetention = 1000 * time.Hour
+
+// buildPartnerSpec takes words that are separated by spaces: "from=SOURCE", "withdraw", "resend", or a destination of
+// the form PARTNER:DIRECTORY:GLOB,-GLOB. A destination in parentheses is omitted.
+func buildPartnerSpec(words string) *hopcopyv1.JobSpec {
+	spec := &hopcopyv1.JobSpec{
+		Source: &hopcopyv1.Location{Url: "/runs"}, OmittedDestinations: map[uint32]*hopcopyv1.Location{},
+	}
+	for word := range strings.FieldsSeq(words) {
+		if source, isSource := strings.CutPrefix(word, "from="); isSource {
+			spec.Source.Url = "/" + source
+		} else if word == "withdraw" {
+			spec.Selection = &hopcopyv1.Selection{DeleteRemoved: true, DeleteExcluded: true}
+		} else if word != "resend" {
+			fields := strings.Split(strings.Trim(word, "()"), ":")
+			location := &hopcopyv1.Location{
+				Partner: fields[0], Url: "/" + fields[1], ResendsWithdrawn: strings.Contains(words, "resend"),
+			}
+			for _, rule := range strings.FieldsFunc(fields[2], func(r rune) bool { return r == ',' }) {
+				glob, isExclude := strings.CutPrefix(rule, "-")
+				location.Rules = append(location.Rules, &hopcopyv1.FilterRule{Glob: glob, Exclude: isExclude})
+			}
+			if word[0] == '(' {
+				spec.OmittedDestinations[uint32(len(spec.ListAllDestinations()))] = location
+			} else {
+				spec.Destinations = append(spec.Destinations, location)
+			}
 		}
-		spec.Destinations = append(spec.Destinations, location)
 	}
 	return spec
 }
 
-func TestRestrictedPartnerChangesItsFilterOnlyUnderTheSameNameAndDestination(t *testing.T) {
-	last := &wire.JobRecord{Job: &hopcopyv1.Job{
-		Spec: buildPartnerSpec("a:A:x b:B:y c:C:**"), State: hopcopyv1.JobState_JOB_STATE_DONE,
+// A recipientFixture adds one job a second.
+type recipientFixture struct {
+	*Recipients
+	now     time.Time
+	records []*wire.JobRecord
+}
+
+// newRecipientFixture adds a done job for each part of history, which "; " separates.
+func newRecipientFixture(history string) *recipientFixture {
+	f := &recipientFixture{now: time.Unix(1e9, 0)}
+	f.restoreIndex()
+	for words := range strings.SplitSeq(history, "; ") {
+		f.addJob(words, hopcopyv1.JobState_JOB_STATE_DONE)
+	}
+	return f
+}
+
+func (f *recipientFixture) restoreIndex() {
+	f.Recipients = NewRecipients(slices.Values(f.records), func(func(*wire.JobRecord) bool) {}, testRetention,
+		func() time.Time { return f.now })
+}
+
+func (f *recipientFixture) addJob(words string, state hopcopyv1.JobState) *wire.JobRecord {
+	f.now = f.now.Add(time.Second)
+	record := &wire.JobRecord{Job: &hopcopyv1.Job{
+		Id: fmt.Sprint(
+			"job-",
+			len(f.records),
+		),
+		Spec:       buildPartnerSpec(words),
+		State:      state,
+		SubmitTime: timestamppb.New(f.now),
 	}}
-	for next, expected := range map[string]string{
-		"b:B:y a:A:z":       "",
-		"a:A:**":            "",
-		"a:A:y":             "",
-		"a:N:x":             "",
-		"n:A:x":             "",
-		"n:N:**":            "",
-		"c:N:z":             "",
-		"a:N:**":            "partner a has another destination and another filter",
-		"a:N:":              "its last job had a filter",
-		"a:B:x b:A:y":       "partner a has the destination that partner b had",
-		"a:A:y b:B:x c:C:z": "partner a has the filter that another destination had",
-	} {
-		err := CheckFilters(buildPartnerSpec(next), slices.Values([]*wire.JobRecord{last}))
-		if expected == "" {
-			require.NoError(t, err, next)
-		} else {
-			require.ErrorContains(t, err, expected, next)
+	if state.IsTerminal() {
+		record.Outcome, record.EndUnixNanos = state, f.now.UnixNano()
+	}
+	f.records = append(f.records, record)
+	f.AddJob(record)
+	return record
+}
+
+func (f *recipientFixture) checkJob(words string) error {
+	if err := f.CheckWithdrawals(buildPartnerSpec(words)); err != nil {
+		return err
+	}
+	return f.CheckFilters(buildPartnerSpec(words))
+}
+
+// requireVerdicts checks each job, with its expected error, before and after a compaction and a restore.
+func requireVerdicts(t *testing.T, history string, verdicts map[string]string) {
+	t.Helper()
+	f := newRecipientFixture(history)
+	for _, prepare := range []func(){func() {}, f.compactLists, f.restoreIndex} {
+		prepare()
+		for next, expected := range verdicts {
+			if err := f.checkJob(next); expected == "" {
+				require.NoError(t, err, "%q after %q", next, history)
+			} else {
+				require.ErrorContains(t, err, expected, "%q after %q", next, history)
+			}
 		}
 	}
+}
+
+const (
+	missingText   = "its last job had a filter, and this job has no --destination-filter"
+	movedText     = "has the filter that another destination had"
+	shiftedText   = "moves filters between destinations"
+	withdrawnText = "could send keys that were withdrawn"
+)
+
+func TestRestrictedPartnerChangesItsFilterOnlyUnderTheSameNameAndDestination(t *testing.T) {
+	for _, history := range []string{"a:A:x b:B:y c:C:**", "a:A:x; b:B:y; c:C:**"} {
+		requireVerdicts(t, history, map[string]string{
+			"b:B:y a:A:z":         "",
+			"a:A:**":              "",
+			"a:A:y b:B:y":         "",
+			"a:A:y (b:B:y)":       "",
+			"a:A:-/.hopcopy/,y":   "",
+			"a:N:x":               "",
+			"n:A:x":               "",
+			"n:N:**":              "",
+			"c:N:z":               "",
+			"a:N:**":              "partner a has another destination and another filter",
+			"from=other a:N:**":   "partner a has another destination and another filter",
+			"a:N:":                missingText,
+			"a:B:x b:A:y":         "partner a has the destination that partner b had",
+			"a:A:y":               "partner a " + movedText,
+			"a:A:y b:B:x c:C:z":   "partner a " + movedText,
+			"a:A:y (b:B:x)":       "partner a " + movedText,
+			"(a:A:**) c:C:x":      "partner a " + movedText,
+			"a:A:y,v b:B:x,w":     "partner a " + movedText,
+			"a:A:y b:B:** c:C:x":  "partner a " + movedText,
+			"a:A:x,v b:B:y,v":     "",
+			"a:A:v b:B:v (c:C:v)": "",
+		})
+	}
+}
+
+func TestRulesThatMoveBetweenDestinationsNeedAConfirmation(t *testing.T) {
+	requireVerdicts(t, ":a/in:-x,** :b/in:-y,**", map[string]string{
+		":a/in:-y,-v,** :b/in:-x,-w,**":                   shiftedText,
+		":a/in:-y,-x,** :b/in:-x,-y,**":                   "",
+		":b/in:-x,**":                                     shiftedText,
+		":a/in:-/.hopcopy/,-y,** :b/in:-x,**":             shiftedText,
+		":a/in:-/.hopcopy/,-y,** :b/in:-/.hopcopy/,-x,**": "",
+		"from=latest :a/new:-y,** :b/new:-x,**":           shiftedText,
+		"from=latest :a/new:-x,** :b/new:-y,**":           "",
+	})
+	requireVerdicts(t, ":A:** :B:x", map[string]string{":B:**": shiftedText, ":A:** :B:**": ""})
+	requireVerdicts(t, "a:A:-/.hopcopy/,y b:B:y", map[string]string{"a:A:y": ""})
+	requireVerdicts(t, "a:A:x b:B:-/.hopcopy/,**", map[string]string{"a:A:-/.hopcopy/,** b:B:x": movedText})
+}
+
+func TestDestinationWithoutAFilterIsCheckedAgainstRelatedRoots(t *testing.T) {
+	requireVerdicts(t, ":inbox/old:; from=latest :inbox/41:-S2/,**", map[string]string{
+		"from=latest :inbox/42:":                  missingText,
+		"from=other :inbox/42:":                   missingText,
+		"from=other :inbox:":                      missingText,
+		"from=other :inbox/41/a/b:":               missingText,
+		"from=latest :inbox/42:**":                "",
+		"from=latest :inbox/41:-S2/,** :inbox/b:": "",
+		":inbox/old:":                             "",
+		":other/42:":                              "",
+	})
+	requireVerdicts(t, ":inbox/41:x; :inbox/41:**", map[string]string{":inbox/42:": "", "from=other :inbox:": ""})
+	requireVerdicts(t, "from=runs/41 :inbox/41:x; from=runs/42 :inbox/42:**",
+		map[string]string{"from=runs/43 :inbox/43:": ""})
+}
+
+func TestWithdrawalFollowsItsRecipientToOtherRoots(t *testing.T) {
+	const withdrawal = "from=latest :inbox/old:**; withdraw from=runs/41 a:inbox/41:-S2/,**"
+	requireVerdicts(t, withdrawal, map[string]string{
+		"from=runs/42 a:inbox/42:**":        withdrawnText,
+		"from=runs/42 :inbox/42:**":         withdrawnText,
+		"from=latest :inbox/42:**":          withdrawnText,
+		"from=other a:elsewhere:**":         withdrawnText,
+		"from=runs/42 a:inbox/42:-S2/,**":   "",
+		"resend from=runs/42 a:inbox/42:**": "",
+		"from=latest b:inbox/b:**":          "",
+		"from=latest :inbox/old:**":         "",
+	})
+	requireVerdicts(
+		t,
+		withdrawal+"; from=latest :inbox/42:-S2/,**",
+		map[string]string{"from=latest :inbox/42:**": withdrawnText},
+	)
+	requireVerdicts(t, withdrawal+"; resend from=runs/42 a:inbox/42:-S3/,**", map[string]string{
+		"from=runs/43 a:inbox/43:-S3/,**": "",
+		"from=runs/43 a:inbox/43:**":      withdrawnText,
+		"from=runs/41 a:inbox/41:-S3/,**": withdrawnText,
+		"from=runs/41 a:inbox/41:-S2/,**": "",
+	})
+}
+
+func TestLaterWithdrawalBindsAnUnfinishedJobUnlessItIsRejected(t *testing.T) {
+	f := newRecipientFixture("a:A:**")
+	job := f.addJob("resend a:A:**", hopcopyv1.JobState_JOB_STATE_PAUSED).Job
+	withdrawal := f.addJob("withdraw a:A:-S2/,**", hopcopyv1.JobState_JOB_STATE_LISTING)
+	require.ErrorContains(t, f.CheckLaterWithdrawals(job, false), withdrawnText)
+	require.NoError(t, f.CheckLaterWithdrawals(job, true))
+
+	withdrawal.Outcome = hopcopyv1.JobState_JOB_STATE_FAILED
+	require.NoError(t, f.CheckLaterWithdrawals(job, false))
+	require.NoError(t, f.checkJob("a:A:"))
+
+	withdrawal.IsAdmitted = true // The limit record of a lost job has no admitted plan.
+	require.ErrorContains(t, f.CheckLaterWithdrawals(job, true), withdrawnText)
+	require.NoError(t, f.CheckLaterWithdrawals(withdrawal.Job, true))
+}
+
+func TestRecipientsGrowWithTheirNumberAndExpire(t *testing.T) {
+	f := newRecipientFixture("withdraw a:x/A:-S2/,**")
+	for range 3 * minCompactionSize {
+		f.ReleaseJob(f.addJob("a:x/A:-S2/,** b:y/B:**", hopcopyv1.JobState_JOB_STATE_DONE).Job.Id)
+	}
+	require.LessOrEqual(t, f.entryCount, minCompactionSize)
+	require.ErrorContains(t, f.checkJob("a:x/A:**"), withdrawnText)
+	f.now = f.now.Add(testRetention + time.Second)
+	require.NoError(t, f.checkJob("a:x/A:"))
+	f.compactLists()
+	require.Empty(t, f.deliveries)
+}
+
+// BenchmarkCheckAmongManyJobs has 50,000 finished and 10,000 queued jobs, each with a filter and a root of its own.
+func BenchmarkCheckAmongManyJobs(b *testing.B) {
+	f := newRecipientFixture("withdraw a:a/in:-S2/,**; b:b/in:x")
+	for index := range 60_000 {
+		state := hopcopyv1.JobState_JOB_STATE_DONE
+		if index >= 50_000 {
+			state = hopcopyv1.JobState_JOB_STATE_LISTING
+		}
+		f.addJob(fmt.Sprintf(":inbox/%d:S%[1]d/,-**", index), state)
+	}
+	for name, words := range map[string]string{"unchanged": "a:a/in:-S2/,**", "sibling": ":inbox/new:", "widened": "b:b/in:y"} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				_ = f.checkJob(words)
+			}
+		})
+	}
+	b.Run("restore", func(b *testing.B) {
+		for b.Loop() {
+			f.restoreIndex()
+		}
+	})
 }

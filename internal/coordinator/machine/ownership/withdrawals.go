@@ -1,97 +1,137 @@
 package ownership
 
 import (
-	"iter"
-	"slices"
+	"cmp"
+	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
-	"github.com/hopcopy/hopcopy/internal/job/identity"
 	"github.com/hopcopy/hopcopy/internal/job/selection"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
-	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// A RelatedWithdrawal is a job's withdrawal at, above or below a destination.
-type RelatedWithdrawal struct {
-	job              *hopcopyv1.Job
-	destinationIndex int
-	// RootPrefix is the path from the upper of the two roots to the lower one, or "" if they are equal.
-	RootPrefix string
+// deletesExcluded tells a withdrawal from a job that only resends withdrawn keys.
+func (d *delivery) deletesExcluded() bool { return d.withdrawalSpec.GetSelection().GetDeleteExcluded() }
+
+// A withdrawalCheck compares one destination of a job with the withdrawals that concern it.
+type withdrawalCheck struct {
+	*Recipients
+	spec        *hopcopyv1.JobSpec
+	destination *delivery
+	list        recipientList
+	// Only the withdrawals after since count, and with requiresAdmission only the admitted ones.
+	since             time.Time
+	requiresAdmission bool
 }
 
-// ListRelatedWithdrawals returns those of the job of record for destination.
-func ListRelatedWithdrawals(record *wire.JobRecord, destination *hopcopyv1.Location) (related []RelatedWithdrawal) {
-	spec := record.GetJob().GetSpec()
-	for index, other := range spec.GetDestinations() {
-		if !selection.RecordsWithdrawal(spec, index) || !mayDeliver(record) ||
-			other.GetRegion() != destination.GetRegion() || identity.HaveDifferentEndpoints(destination, other) {
+// CheckWithdrawals returns a selection.MistakeError if the new job with spec could send withdrawn keys. A destination's
+// own record supersedes all earlier ones, because its job has passed or overridden them.
+func (r *Recipients) CheckWithdrawals(spec *hopcopyv1.JobSpec) error {
+	for _, check := range r.listWithdrawalChecks(spec) {
+		d := check.destination
+		if spec.Destinations[d.index].GetResendsWithdrawn() {
 			continue
 		}
-		prefix, isNested := storeurl.CutLocation(other.GetUrl(), destination.GetUrl())
-		if !isNested {
-			prefix, isNested = storeurl.CutLocation(destination.GetUrl(), other.GetUrl())
-		}
-		if isNested {
-			related = append(related, RelatedWithdrawal{record.GetJob(), index, prefix})
-		}
-	}
-	return related
-}
-
-// CheckWithdrawals returns a selection.MistakeError if spec could send keys that were withdrawn from a destination. It
-// applies the last withdrawal at that root, and the last one of each root above or below it, if that is newer. records
-// are in submit order. Unlike the destination's own record, they depend on nothing that the partner can delete.
-func CheckWithdrawals(spec *hopcopyv1.JobSpec, records iter.Seq[*wire.JobRecord]) error {
-	for index, destination := range spec.GetDestinations() {
-		var applicable []RelatedWithdrawal
-		for record := range records {
-			for _, next := range ListRelatedWithdrawals(record, destination) {
-				applicable = append(slices.DeleteFunc(applicable, func(earlier RelatedWithdrawal) bool {
-					return next.RootPrefix == "" || storeurl.IsSameLocation(earlier.getURL(), next.getURL())
-				}), next)
-			}
-		}
-		for _, w := range applicable {
-			withdrawal := selection.NewWithdrawal(
-				w.job.GetId(),
-				w.job.GetSubmitTime().AsTime(),
-				w.job.GetSpec(),
-				w.destinationIndex,
-			)
-			if err := withdrawal.CheckJob(spec, index, w.RootPrefix); err != nil {
+		if own := r.findLast(d.getLocationScope().selectWithdrawals(), d.mayShareServer); own != nil {
+			if err := check.checkRules(own); err != nil {
 				return err
 			}
+			check.since = own.getTime()
+		}
+		if err := check.checkRelatedScopes(); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func (w RelatedWithdrawal) getURL() string {
-	return w.job.GetSpec().GetDestinations()[w.destinationIndex].GetUrl()
-}
-
-// ListWithdrawalKeys returns the keys under which the withdrawals of spec are indexed.
-func ListWithdrawalKeys(spec *hopcopyv1.JobSpec) (keys []string) {
-	for index, destination := range spec.GetDestinations() {
-		if selection.RecordsWithdrawal(spec, index) {
-			keys = append(keys, formatWithdrawalKey("at", destination.GetUrl()))
-			for _, ancestor := range storeurl.ListAncestors(destination.GetUrl()) {
-				keys = append(keys, formatWithdrawalKey("below", ancestor))
-			}
+// CheckLaterWithdrawals is CheckWithdrawals for an unfinished job and the withdrawals that have followed it. With
+// requiresAdmission, it ignores those whose listing may yet reject their rules.
+func (r *Recipients) CheckLaterWithdrawals(job *hopcopyv1.Job, requiresAdmission bool) error {
+	if !r.lastWithdrawalTime.After(job.SubmitTime.AsTime()) {
+		return nil
+	}
+	for _, check := range r.listWithdrawalChecks(job.Spec) {
+		check.since, check.requiresAdmission = job.SubmitTime.AsTime(), requiresAdmission
+		d := check.destination
+		if err := cmp.Or(check.checkScope(d.getLocationScope(), d.mayShareServer), check.checkRelatedScopes()); err != nil {
+			return err
 		}
 	}
-	return keys
+	return nil
 }
 
-// ListWithdrawalLookupKeys returns keys, of which ListWithdrawalKeys has one for each job with a RelatedWithdrawal.
-func ListWithdrawalLookupKeys(destination *hopcopyv1.Location) []string {
-	keys := []string{formatWithdrawalKey("at", destination.GetUrl()), formatWithdrawalKey("below", destination.GetUrl())}
-	for _, ancestor := range storeurl.ListAncestors(destination.GetUrl()) {
-		keys = append(keys, formatWithdrawalKey("at", ancestor))
+func (r *Recipients) listWithdrawalChecks(spec *hopcopyv1.JobSpec) (checks []withdrawalCheck) {
+	list := describeRecipients(spec)
+	for _, c := range list {
+		if _, isOmitted := spec.OmittedDestinations[uint32(c.index)]; !isOmitted {
+			d := *c.delivery
+			d.index = len(checks)
+			checks = append(checks, withdrawalCheck{Recipients: r, spec: spec, destination: &d, list: list})
+		}
 	}
-	return keys
+	return checks
 }
 
-func formatWithdrawalKey(relation, url string) string {
-	return "withdrawal " + relation + " " + storeurl.NormalizeLocation(url)
+// checkRelatedScopes applies the withdrawals above and below the destination, and those of its partner, its mapping and
+// its siblings. The last two do not relate two partners with different names.
+func (c withdrawalCheck) checkRelatedScopes() error {
+	d := c.destination
+	mayShareRecipient := func(other *delivery) bool {
+		partner, otherPartner := d.location.Partner, other.location.Partner
+		return (partner == "" || otherPartner == "" || partner == otherPartner) && d.mayShareServer(other)
+	}
+	err := cmp.Or(
+		c.checkScope(d.getPartnerScope(), func(*delivery) bool { return true }),
+		c.checkScope(d.getMappingScope(), mayShareRecipient),
+	)
+	// A sibling that had a delivery before the withdrawal, or that shares a job with its root, is another recipient.
+	last := c.findLast(d.getLocationScope(), d.mayShareServer)
+	err = cmp.Or(err, c.checkScope(d.getSiblingScope(), func(sibling *delivery) bool {
+		return (last == nil || last.firstTime.After(sibling.getTime())) && mayShareRecipient(sibling) &&
+			!c.list.hasLocation(sibling)
+	}))
+	for _, ancestor := range d.listAncestors() {
+		err = cmp.Or(err, c.checkScope(d.getDirectoryScope(scopeLocation, ancestor), d.mayShareServer))
+	}
+	for nested := range c.iterateNewestFirst(d.getDirectoryScope(scopeDescendants, d.url).selectWithdrawals()) {
+		if err != nil || !nested.getTime().After(c.since) {
+			break
+		}
+		err = c.checkScope(nested.getLocationScope(), d.mayShareServer)
+	}
+	return err
+}
+
+// checkScope applies the last withdrawal of s for which isMatch holds. The rules of the last job that has since resent
+// withdrawn keys are accepted too.
+func (c withdrawalCheck) checkScope(s scope, isMatch func(*delivery) bool) error {
+	var resend *delivery
+	for d := range c.iterateNewestFirst(s.selectWithdrawals()) {
+		switch {
+		case !d.getTime().After(c.since):
+			return nil
+		case c.requiresAdmission && !IsAdmitted(d.job.record) || !isMatch(d):
+		case !d.deletesExcluded():
+			resend = cmp.Or(resend, d)
+		case resend != nil && c.checkRules(resend) == nil:
+			return nil
+		default:
+			return c.checkRules(d)
+		}
+	}
+	return nil
+}
+
+// checkRules takes two roots of which neither contains the other for the same directory in different weeks.
+func (c withdrawalCheck) checkRules(d *delivery) error {
+	url, otherURL := c.destination.location.Url, d.location.Url
+	rootPrefix, isNested := storeurl.CutLocation(otherURL, url)
+	if !isNested {
+		rootPrefix, isNested = storeurl.CutLocation(url, otherURL)
+	}
+	if !isNested {
+		rootPrefix = ""
+	}
+	withdrawal := selection.NewWithdrawal(d.job.id, d.getTime(), d.withdrawalSpec, d.index)
+	return withdrawal.CheckRules(c.spec, c.destination.index, rootPrefix)
 }

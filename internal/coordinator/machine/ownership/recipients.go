@@ -1,0 +1,373 @@
+package ownership
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"time"
+
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/job/identity"
+	"github.com/hopcopy/hopcopy/internal/job/selection"
+	"github.com/hopcopy/hopcopy/internal/store/storeurl"
+	"github.com/hopcopy/hopcopy/internal/wire"
+)
+
+// minCompactionSize is the number of entries below which Recipients is not compacted.
+const minCompactionSize = 4096
+
+// Recipients holds the last filter and the last withdrawal of each partner and each destination. It is an index of the
+// job records, so it is as durable as they are, and depends on nothing that a partner can hide or delete.
+// See journal/recipient-records.md.
+type Recipients struct {
+	// retention is how long the deliveries of a job count after its end.
+	retention time.Duration
+	getTime   func() time.Time
+	// deliveries holds lists in submit order.
+	deliveries map[scope][]*delivery
+	// liveJobs holds, by ID, the jobs whose records may still change.
+	liveJobs map[string]*deliveryJob
+	filters  map[selection.FilterKey]*selection.FilterSummary
+	// lastWithdrawalTime bounds the submit times of the jobs that delete excluded copies.
+	lastWithdrawalTime time.Time
+	// entryCount is the total length of the lists, and compactedCount its value after the last compaction.
+	entryCount, compactedCount int
+}
+
+// A scope selects the deliveries that have one relation to a destination.
+type scope struct {
+	kind scopeKind
+	// isWithdrawal selects only the deliveries for which selection.RecordsWithdrawal holds.
+	isWithdrawal            bool
+	region, name, sourceURL string
+}
+
+type scopeKind uint8
+
+const (
+	scopePartner scopeKind = iota
+	scopeLocation
+	scopeMapping
+	// scopeChildren and scopeDescendants hold deliveries to the roots in a directory: only restricted ones, or withdrawals.
+	scopeChildren
+	scopeDescendants
+)
+
+// A deliveryJob is the job of some deliveries.
+type deliveryJob struct {
+	id         string
+	submitTime time.Time
+	record     *wire.JobRecord
+}
+
+// IsAdmitted reports whether the job of record may have written to its destinations.
+func IsAdmitted(record *wire.JobRecord) bool {
+	return record.GetIsAdmitted() || record.GetJob().HasPassedAdmission()
+}
+
+// mayDeliver excludes the jobs that have ended before their admission, as one with a wrong filter does.
+func mayDeliver(record *wire.JobRecord) bool {
+	return IsAdmitted(record) || !record.GetJob().GetState().IsTerminal() &&
+		(!record.GetOutcome().IsTerminal() || record.GetOutcome() == hopcopyv1.JobState_JOB_STATE_DONE)
+}
+
+// A delivery is one destination of one job.
+type delivery struct {
+	job *deliveryJob
+	// location has only the URL, the endpoint, the declared region and the partner.
+	location *hopcopyv1.Location
+	// url, sourceURL and mapping are normalized.
+	url, sourceURL string
+	mapping        mapping
+	filter         *selection.FilterSummary
+	// firstTime is the submit time of the first job to the location.
+	firstTime time.Time
+	// withdrawalSpec is the job's spec if selection.RecordsWithdrawal holds for it and index.
+	withdrawalSpec *hopcopyv1.JobSpec
+	index          int
+}
+
+func describeDelivery(source, destination *hopcopyv1.Location) *delivery {
+	m := findMapping(source.GetUrl(), destination.GetUrl())
+	return &delivery{
+		location: &hopcopyv1.Location{
+			Region: destination.GetDeclaredRegion(), Url: destination.GetUrl(), Endpoint: destination.GetEndpoint(),
+			Partner: destination.GetPartner(),
+		},
+		url: storeurl.NormalizeLocation(destination.GetUrl()), sourceURL: storeurl.NormalizeLocation(source.GetUrl()),
+		mapping: mapping{storeurl.NormalizeLocation(m.sourceURL), storeurl.NormalizeLocation(m.destinationURL)},
+		filter:  selection.SummarizeFilter(destination.GetRules()),
+	}
+}
+
+func (d *delivery) getPartnerScope() scope {
+	return scope{kind: scopePartner, name: d.location.Partner}
+}
+
+func (d *delivery) getLocationScope() scope { return d.getDirectoryScope(scopeLocation, d.url) }
+
+func (d *delivery) getMappingScope() scope {
+	return scope{
+		kind: scopeMapping, region: d.location.Region, name: d.mapping.destinationURL, sourceURL: d.mapping.sourceURL,
+	}
+}
+
+func (d *delivery) getDirectoryScope(kind scopeKind, url string) scope {
+	return scope{kind: kind, region: d.location.Region, name: url}
+}
+
+// listAncestors returns normalized URLs, the outermost first.
+func (d *delivery) listAncestors() []string {
+	ancestors := storeurl.ListAncestors(d.url)
+	for index, ancestor := range ancestors {
+		ancestors[index] = storeurl.NormalizeLocation(ancestor)
+	}
+	return ancestors
+}
+
+// getSiblingScope returns a scope without deliveries if the location has no parent.
+func (d *delivery) getSiblingScope() scope {
+	if ancestors := d.listAncestors(); len(ancestors) > 0 {
+		return d.getDirectoryScope(scopeChildren, ancestors[len(ancestors)-1])
+	}
+	return scope{kind: scopeChildren}
+}
+
+func (s scope) selectWithdrawals() scope {
+	s.isWithdrawal = true
+	return s
+}
+
+// mayShareServer tells apart the endpoints and the Azure accounts, which no scope names.
+func (d *delivery) mayShareServer(other *delivery) bool {
+	return !identity.HaveDifferentEndpoints(d.location, other.location) &&
+		storeurl.IsSameLocation(d.getStoreURL(), other.getStoreURL())
+}
+
+// getStoreURL returns the location's bucket, or the file system's root.
+func (d *delivery) getStoreURL() string {
+	if ancestors := storeurl.ListAncestors(d.location.Url); len(ancestors) > 0 {
+		return ancestors[0]
+	}
+	return d.location.Url
+}
+
+func (d *delivery) hasSameLocation(other *delivery) bool {
+	return d.getLocationScope() == other.getLocationScope() && d.mayShareServer(other)
+}
+
+// getTime returns the zero time for nil.
+func (d *delivery) getTime() time.Time {
+	if d == nil {
+		return time.Time{}
+	}
+	return d.job.submitTime
+}
+
+// selectLater returns nil only if both are nil.
+func selectLater(a, b *delivery) *delivery {
+	if b.getTime().After(a.getTime()) {
+		return b
+	}
+	return cmp.Or(a, b)
+}
+
+// NewRecipients indexes the summaries of finished jobs, and the records of the others. Both may be in any order.
+func NewRecipients(
+	summaries, records iter.Seq[*wire.JobRecord], retention time.Duration, getTime func() time.Time,
+) *Recipients {
+	r := &Recipients{
+		retention: retention, getTime: getTime, deliveries: map[scope][]*delivery{},
+		liveJobs: map[string]*deliveryJob{}, filters: map[selection.FilterKey]*selection.FilterSummary{},
+	}
+	all := r.describeFinishedJobs(summaries)
+	for record := range records {
+		all = append(all, r.describeJob(record)...)
+	}
+	slices.SortStableFunc(all, func(a, b *delivery) int { return a.getTime().Compare(b.getTime()) })
+	for _, d := range all {
+		r.addDelivery(d)
+	}
+	r.compactedCount = r.entryCount
+	return r
+}
+
+// describeFinishedJobs returns only the last of the deliveries that differ in nothing but their rules, as a watch's do.
+func (r *Recipients) describeFinishedJobs(summaries iter.Seq[*wire.JobRecord]) (deliveries []*delivery) {
+	type target struct {
+		sourceURL, region, url, endpoint, partner string
+		deletesExcluded, resendsWithdrawn         bool
+	}
+	type repetition struct {
+		last                *wire.JobRecord
+		index               int
+		firstTime, lastTime time.Time
+	}
+	var repetitions []*repetition
+	repetitionsByTarget := map[target]*repetition{}
+	for summary := range summaries {
+		spec, submitTime := summary.Job.Spec, summary.Job.SubmitTime.AsTime()
+		if spec.GetDryRun() || !IsAdmitted(summary) {
+			continue
+		}
+		for index, destination := range spec.GetDestinations() {
+			t := target{
+				spec.GetSource().GetUrl(), destination.GetDeclaredRegion(), destination.Url, destination.Endpoint,
+				destination.Partner, spec.GetSelection().GetDeleteExcluded(), destination.ResendsWithdrawn,
+			}
+			switch known := repetitionsByTarget[t]; {
+			case known == nil:
+				repetitionsByTarget[t] = &repetition{summary, index, submitTime, submitTime}
+				repetitions = append(repetitions, repetitionsByTarget[t])
+			case submitTime.After(known.lastTime):
+				known.last, known.index, known.lastTime = summary, index, submitTime
+			case submitTime.Before(known.firstTime):
+				known.firstTime = submitTime
+			}
+		}
+	}
+	for _, known := range repetitions {
+		d := r.describeDestination(known.last, known.index)
+		d.firstTime = known.firstTime
+		deliveries = append(deliveries, d)
+	}
+	for id := range r.liveJobs {
+		r.ReleaseJob(id)
+	}
+	return deliveries
+}
+
+// AddJob indexes the newest job. Its deliveries count until record shows that it has ended before its admission.
+func (r *Recipients) AddJob(record *wire.JobRecord) {
+	for _, d := range r.describeJob(record) {
+		r.addDelivery(d)
+	}
+	if r.entryCount > max(2*r.compactedCount, minCompactionSize) {
+		r.compactLists()
+	}
+}
+
+// ReleaseJob drops the reference to the record of a finished job.
+func (r *Recipients) ReleaseJob(id string) {
+	if job := r.liveJobs[id]; job != nil {
+		job.record = &wire.JobRecord{
+			IsAdmitted: IsAdmitted(job.record), Outcome: hopcopyv1.JobState_JOB_STATE_FAILED,
+			EndUnixNanos: max(job.record.EndUnixNanos, job.submitTime.UnixNano()),
+		}
+		delete(r.liveJobs, id)
+	}
+}
+
+func (r *Recipients) describeJob(record *wire.JobRecord) (deliveries []*delivery) {
+	if record.Job.Spec.GetDryRun() || !mayDeliver(record) {
+		return nil
+	}
+	for index := range record.Job.Spec.GetDestinations() {
+		deliveries = append(deliveries, r.describeDestination(record, index))
+	}
+	return deliveries
+}
+
+func (r *Recipients) describeDestination(record *wire.JobRecord, index int) *delivery {
+	id, spec := record.Job.Id, record.Job.Spec
+	if r.liveJobs[id] == nil {
+		r.liveJobs[id] = &deliveryJob{id: id, submitTime: record.Job.SubmitTime.AsTime(), record: record}
+	}
+	d := describeDelivery(spec.GetSource(), spec.Destinations[index])
+	d.job, d.index, d.filter = r.liveJobs[id], index, cmp.Or(r.filters[d.filter.GetKey()], d.filter)
+	d.firstTime, r.filters[d.filter.GetKey()] = d.getTime(), d.filter
+	if selection.RecordsWithdrawal(spec, index) {
+		d.withdrawalSpec = spec
+	}
+	return d
+}
+
+func (r *Recipients) addDelivery(d *delivery) {
+	if previous := r.findLast(d.getLocationScope(), d.mayShareServer); previous != nil &&
+		previous.firstTime.Before(d.firstTime) {
+		d.firstTime = previous.firstTime
+	}
+	if d.deletesExcluded() {
+		r.lastWithdrawalTime = d.getTime()
+	}
+	scopes := []scope{d.getLocationScope(), d.getMappingScope()}
+	if d.location.Partner != "" {
+		scopes = append(scopes, d.getPartnerScope())
+	}
+	ownCount := len(scopes)
+	if d.filter.IsRestricted() || d.withdrawalSpec != nil {
+		for _, ancestor := range d.listAncestors() {
+			scopes = append(scopes, d.getDirectoryScope(scopeDescendants, ancestor))
+		}
+		if len(scopes) > ownCount {
+			scopes = append(scopes, d.getSiblingScope())
+		}
+	}
+	for index, s := range scopes {
+		if index < ownCount || d.filter.IsRestricted() {
+			r.deliveries[s] = append(r.deliveries[s], d)
+			r.entryCount++
+		}
+		if s = s.selectWithdrawals(); d.withdrawalSpec != nil {
+			r.deliveries[s] = append(r.deliveries[s], d)
+			r.entryCount++
+		}
+	}
+}
+
+// isBinding reports whether d has neither expired nor ended before its admission.
+func (r *Recipients) isBinding(d *delivery) bool {
+	record := d.job.record
+	isExpired := record.Outcome.IsTerminal() && record.EndUnixNanos != 0 &&
+		r.getTime().Sub(time.Unix(0, record.EndUnixNanos)) > r.retention
+	return mayDeliver(record) && !isExpired
+}
+
+// iterateNewestFirst yields the binding deliveries of s.
+func (r *Recipients) iterateNewestFirst(s scope) iter.Seq[*delivery] {
+	return func(yield func(*delivery) bool) {
+		for _, d := range slices.Backward(r.deliveries[s]) {
+			if r.isBinding(d) && !yield(d) {
+				return
+			}
+		}
+	}
+}
+
+// findLast returns the newest binding delivery of s for which isMatch holds, or nil.
+func (r *Recipients) findLast(s scope, isMatch func(*delivery) bool) *delivery {
+	for d := range r.iterateNewestFirst(s) {
+		if isMatch(d) {
+			return d
+		}
+	}
+	return nil
+}
+
+// compactLists removes each delivery that is not binding, or that an admitted one with the same location and partner
+// follows. A job that resends withdrawn keys does not replace a withdrawal.
+func (r *Recipients) compactLists() {
+	type variant struct {
+		url, endpoint, partner string
+		isDeletion             bool
+	}
+	r.entryCount = 0
+	clear(r.filters)
+	for s, list := range r.deliveries {
+		isReplaced := map[variant]bool{}
+		var kept []*delivery
+		for _, d := range slices.Backward(list) {
+			v := variant{d.location.Url, d.location.Endpoint, d.location.Partner, s.isWithdrawal && d.deletesExcluded()}
+			if r.isBinding(d) && !isReplaced[v] {
+				kept, isReplaced[v] = append(kept, d), IsAdmitted(d.job.record)
+				r.filters[d.filter.GetKey()] = d.filter
+			}
+		}
+		slices.Reverse(kept)
+		r.entryCount += len(kept)
+		if r.deliveries[s] = kept; len(kept) == 0 {
+			delete(r.deliveries, s)
+		}
+	}
+	r.compactedCount = r.entryCount
+}
