@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"mime"
 	"path"
+	"strconv"
 	"strings"
 	"time"
 
@@ -38,11 +39,24 @@ func parseTime(text string) (_ time.Time, isValid bool) {
 	if text == "" {
 		return time.Time{}, false
 	}
-	if sinceEpoch, err := time.ParseDuration(text + "s"); err == nil && strings.Trim(text, "-.0123456789") == "" {
-		return time.Unix(0, int64(sinceEpoch)).UTC(), true
+	if strings.Trim(text, "-.0123456789") == "" {
+		return parseUnixSeconds(text)
 	}
 	modTime, err := time.Parse(time.RFC3339, text)
 	return modTime.UTC(), err == nil
+}
+
+// parseUnixSeconds accepts the years of RFC 3339, which exceed the range of a time.Duration.
+func parseUnixSeconds(text string) (_ time.Time, isValid bool) {
+	const minSeconds, maxSeconds = -62167219200, 253402300799
+	whole, fraction, _ := strings.Cut(text, ".")
+	sign := whole[:len(whole)-len(strings.TrimPrefix(whole, "-"))]
+	seconds, err := strconv.ParseInt(sign+"0"+whole[len(sign):], 10, 64)
+	remainder, fractionErr := time.ParseDuration(sign + "0." + fraction + "s")
+	if err != nil || fractionErr != nil || whole == sign && fraction == "" || seconds < minSeconds || seconds > maxSeconds {
+		return time.Time{}, false
+	}
+	return time.Unix(seconds, int64(remainder)).UTC(), true
 }
 
 // RestoreModTime replaces the time of an object's upload with that of its file or its original, if the attributes

@@ -2,6 +2,7 @@ package store
 
 import (
 	"testing"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
@@ -39,4 +40,17 @@ func TestHashOfUserMetadataIsOfItsLiteralTab(t *testing.T) {
 		xxhash.Sum64String("-read-group\x00@RG\tID:1")|1,
 		Attributes{"-read-group": "@RG\tID:1"}.ComputeHash(),
 	)
+}
+
+func TestNumericModTimeCoversTheYearsOfRFC3339(t *testing.T) {
+	for text, expected := range map[string]string{
+		"-11644473600": "1601-01-01T00:00:00Z", "-0.25": "1969-12-31T23:59:59.75Z", "010": "1970-01-01T00:00:10Z",
+		"1700000000.1234567891": "2023-11-14T22:13:20.123456789Z", "253402300799": "9999-12-31T23:59:59Z",
+		"1700000000000": "", "1e9": "", "1-2": "", ".": "",
+	} {
+		parsed, isValid := parseTime(text)
+		if require.Equal(t, expected != "", isValid, text); isValid {
+			require.Equal(t, expected, parsed.Format(time.RFC3339Nano), text)
+		}
+	}
 }
