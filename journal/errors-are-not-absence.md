@@ -19,4 +19,21 @@ Nine bugs (470 to 478) had one cause: what could not be read or seen counted as 
 
 ## Codecs
 
-The reflection tests cover buffered listing pages, segments, receipts, the sender's record, findings and chunk records. Only the pages had lost fields (bug 473).
+The reflection tests cover buffered listing pages, segments, receipts, the sender's record, findings and chunk records. Of those, only the pages had lost fields (bug 473). The JSON of a sorted listing altered keys (bug 601).
+
+## The search for other cases
+
+A search listed each discarded error, each `LimitReader`, and each test for a corrupt or lost file below `internal/`, without the planner, the data plane's and the state machine's discards, and the local cloud. The doubtful ones were read in context. These stay:
+
+| Place | Why |
+|---|---|
+| A corrupt receipt, index or intent file counts as absent | The objects are hashed again, and `verify` reports the file |
+| A corrupt file of the sender's record resolves no key in a job's lookup | The object then counts as another program's, and is kept |
+| A delivery's undecodable claim or outcome shows nothing | No other record can decide. A later job may deliver that key again |
+| A missing last segment of an earlier pass | It looks like an interrupted listing. The keys that left the source since are not reported |
+| Compute Engine omits the VMs of an unreachable zone | A coordinator is now dead only by its record, and a cleanup cannot delete the network while such a VM exists |
+
+## Wrong guesses
+
+- That MinIO's hidden keys could be listed by their first byte ([bug 474](bug-474-hidden-keys.md)).
+- That a failed entry could keep a `Reuse` decision without its origin, and so crash the encoder. A finished destination becomes `Omit` first.

@@ -92,3 +92,14 @@ func TestListingInDirectoryOrderOmitsNoKeyOfAnyRange(t *testing.T) {
 			"seed %d", seed)
 	}
 }
+
+func TestSortedListingKeepsKeysThatAreNotUTF8(t *testing.T) {
+	expected := []string{"a\xfe", "a\xff"}
+	lister := &sortedLister{client: &walkingClient{names: expected}}
+	var listed []string
+	require.NoError(t, lister.sortObjects(t.Context(), ListRequest{}, func(object store.Object) error {
+		listed = append(listed, object.Key)
+		return nil
+	}))
+	require.Equal(t, expected, listed)
+}

@@ -114,11 +114,12 @@ func (l *sortedLister) sortObjects(ctx context.Context, request ListRequest, emi
 	previousKey := ""
 	return sorter.VisitValues(func(value string) error {
 		var object store.Object
-		_, encoded, _ := strings.Cut(value, " ")
-		if err := json.Unmarshal([]byte(encoded), &object); err != nil || object.Key == previousKey {
+		keyText, encoded, _ := strings.Cut(value, " ")
+		key, err := hex.DecodeString(keyText) // JSON alters a key that is not UTF-8.
+		if err = errors.Join(err, json.Unmarshal([]byte(encoded), &object)); err != nil || string(key) == previousKey {
 			return err
 		}
-		previousKey = object.Key
+		object.Key, previousKey = string(key), string(key)
 		return emit(object)
 	})
 }
