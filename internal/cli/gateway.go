@@ -13,6 +13,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/system"
 	"github.com/hopcopy/hopcopy/internal/gateway"
+	"github.com/hopcopy/hopcopy/internal/gateway/control"
 	"github.com/hopcopy/hopcopy/internal/localcloud/emulator"
 	"github.com/hopcopy/hopcopy/internal/pki"
 	"github.com/hopcopy/hopcopy/internal/provision/pool"
@@ -47,8 +48,14 @@ func newGatewayCommand(options *globalOptions) *cobra.Command {
 	// See journal/where-the-time-goes.md.
 	flags.StringVar(&gatewayOptions.TraceDirectory, "trace-dir", "",
 		"existing `directory` in which each gateway records its counters, task durations and CPU profile")
+	crashLogPath := flags.String("report-crash", "",
+		"instead of running the gateway of --launch, tell its coordinators of a crash in its log `file`")
+	flags.Lookup("report-crash").Hidden = true // Only the boot script of a rented VM uses it.
 	declareSettings(command, "listen", "advertise", "tls-payload", "trace-dir")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if *crashLogPath != "" {
+			return reportCrash(command, *launchPath, *crashLogPath)
+		}
 		if *launchPath != "" {
 			return runGateway(command, *launchPath, gatewayOptions)
 		}
@@ -66,6 +73,23 @@ func readLaunch(path string, stdin io.Reader) (*wire.Launch, error) {
 	launch := &wire.Launch{}
 	encoded, err := io.ReadAll(io.LimitReader(input, maxLaunchBytes))
 	return launch, cmp.Or(err, protojson.Unmarshal(encoded, launch))
+}
+
+func reportCrash(command *cobra.Command, launchPath, logPath string) error {
+	launch, err := readLaunch(launchPath, command.InOrStdin())
+	if err != nil {
+		return wrapExitCode(exitUsage, fmt.Errorf("read launch description: %w", err))
+	}
+	logFile, err := os.Open(logPath)
+	if err != nil {
+		return err
+	}
+	defer logFile.Close()
+	var crashLog control.CrashLog
+	if _, err := io.Copy(&crashLog, logFile); err != nil {
+		return err
+	}
+	return crashLog.ReportCrash(command.Context(), launch)
 }
 
 func runGateway(command *cobra.Command, launchPath string, options pool.GatewayOptions) (err error) {

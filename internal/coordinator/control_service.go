@@ -3,10 +3,12 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
@@ -112,6 +114,10 @@ func (l *leader) receiveReports(stream *controlStream, receive func() (*wire.Rep
 	slots := make(chan struct{}, maxQueuedReportCount)
 	for {
 		report, err := receive()
+		// The gateway would send the same report on its next stream.
+		if connect.CodeOf(err) == connect.CodeResourceExhausted || errors.Is(err, proto.Error) {
+			l.postEvent(func() { l.machine.RejectGateway(stream.gatewayID, fmt.Errorf("its report was rejected: %w", err)) })
+		}
 		if err != nil {
 			return
 		}

@@ -1,12 +1,16 @@
 package gateway
 
 import (
+	"context"
+	"errors"
 	"maps"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/dataplane/codec"
+	"github.com/hopcopy/hopcopy/internal/dataplane/meter"
 	"github.com/hopcopy/hopcopy/internal/dataplane/overlay"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
@@ -60,6 +64,11 @@ func (g *gateway) buildState() *wire.Report {
 			CpuNanos:    int64(stats.WaitTimes.CPU),
 			MoneyNanos:  int64(stats.WaitTimes.Money),
 		},
+	}
+	// A lease ends during an outage, which is no fault of the gateway.
+	if cause := context.Cause(g.ctx); g.isFinal && !errors.Is(cause, context.Canceled) &&
+		!errors.Is(cause, meter.ErrLeaseExpired) {
+		report.ExitCause = strings.ToValidUTF8(cause.Error(), "")
 	}
 	if g.roles != nil {
 		report.FailedRequestCount = g.roles.stores.failedRequestCount.Load()

@@ -185,8 +185,13 @@ func (c *Cloud) DestroyVM(name string) { c.changeVM(name, (*VM).deleteVM) }
 
 // FreezeVM suspends a VM's processes, as a live migration that stalls does, until thaw is called.
 func (c *Cloud) FreezeVM(name string) (thaw func()) {
-	c.changeVM(name, func(vm *VM) { vm.signalProcesses(syscall.SIGSTOP) })
-	return func() { c.changeVM(name, func(vm *VM) { vm.signalProcesses(syscall.SIGCONT) }) }
+	c.changeVM(name, func(vm *VM) { vm.signalProcesses(syscall.SIGSTOP, "") })
+	return func() { c.changeVM(name, func(vm *VM) { vm.signalProcesses(syscall.SIGCONT, "") }) }
+}
+
+// CrashGateway makes the gateway on a VM exit with a stack trace, as a panic does.
+func (c *Cloud) CrashGateway(name string) {
+	c.changeVM(name, func(vm *VM) { vm.signalProcesses(syscall.SIGABRT, "hopcopy") })
 }
 
 // CutOffVM drops all packets of a VM that has booted, until reconnect is called.

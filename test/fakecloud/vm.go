@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -122,8 +123,8 @@ func (vm *VM) startProcesses() {
 // formatPort returns the name of the VM's interface on the cloud's bridge.
 func (vm *VM) formatPort() string { return fmt.Sprintf("vm%d-%d", vm.cloud.index, vm.id) }
 
-// signalProcesses sends signal to each process in the PID namespace of a running VM.
-func (vm *VM) signalProcesses(signal syscall.Signal) {
+// signalProcesses sends signal to each process whose name starts with namePrefix in the PID namespace of a running VM.
+func (vm *VM) signalProcesses(signal syscall.Signal, namePrefix string) {
 	if vm.isHalted {
 		return
 	}
@@ -136,7 +137,9 @@ func (vm *VM) signalProcesses(signal syscall.Signal) {
 	for _, entry := range entries {
 		pid, err := strconv.Atoi(entry.Name())
 		if found, _ := os.Readlink("/proc/" + entry.Name() + "/ns/pid"); err == nil && found == namespace {
-			_ = syscall.Kill(pid, signal) // The process may have exited.
+			if name, _ := os.ReadFile("/proc/" + entry.Name() + "/comm"); strings.HasPrefix(string(name), namePrefix) {
+				_ = syscall.Kill(pid, signal) // The process may have exited.
+			}
 		}
 	}
 }

@@ -48,9 +48,13 @@ func listPossibleWriters(j *job) []*wire.Peer {
 }
 
 func (o fleetOwner) RecordLoss(g *fleet.Gateway, cause string) {
-	o.outages.RecordLoss(outage.Loss{
-		Region: g.Region, Cause: cause, StartTime: time.Unix(0, g.Record.Account.StartUnixNanos), Time: o.cluster.clock.Now(),
-	}, o.dispatcher.LastProgress)
+	o.outages.RecordLoss(describeLoss(o.job, g, cause), o.dispatcher.LastProgress)
+}
+
+func describeLoss(j *job, g *fleet.Gateway, cause string) outage.Loss {
+	return outage.Loss{
+		Region: g.Region, Cause: cause, StartTime: time.Unix(0, g.Record.Account.StartUnixNanos), Time: j.cluster.clock.Now(),
+	}
 }
 
 func (o fleetOwner) AbandonTasks(g *fleet.Gateway) { o.dispatcher.AbandonTasks(g) }

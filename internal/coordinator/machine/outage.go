@@ -160,20 +160,21 @@ func (w waitingJob) CountAffordableProbes(region string) float64 {
 func observeOutage(j *job) *outage.Observation {
 	c, retry := j.controller, j.dispatcher.Retry
 	o := &outage.Observation{
-		Clock:              j.cluster.clock,
-		Timers:             j.timers,
-		LastProgress:       j.dispatcher.LastProgress,
-		LimitRecordFailure: j.checkpoint.GetCurrentFailure(j.record.Outcome),
-		TaskFailureTime:    retry.LastFailure,
-		SeparationRefusal:  c.separation.GetRefusal(),
-		Cuts:               j.publisher.Cuts(),
-		AreLinksStalled:    c.estimator.IsStalled(),
-		IsQueued:           isQueued(j),
-		PlannedDuration:    units.ConvertSeconds(j.record.Job.AdmittedPlan.GetDurationSeconds()),
-		RetryForSeconds:    j.getSpec().RetryForSeconds,
-		IsCleaningUp:       j.isCleaningUp() || j.isIdle() && j.record.Outcome != stateDone,
-		IsStopped:          j.isIdle(),
-		Job:                waitingJob{j},
+		Clock:               j.cluster.clock,
+		Timers:              j.timers,
+		LastProgress:        j.dispatcher.LastProgress,
+		LastDurableProgress: j.dispatcher.LastDurableProgress,
+		LimitRecordFailure:  j.checkpoint.GetCurrentFailure(j.record.Outcome),
+		TaskFailureTime:     retry.LastFailure,
+		SeparationRefusal:   c.separation.GetRefusal(),
+		Cuts:                j.publisher.Cuts(),
+		AreLinksStalled:     c.estimator.IsStalled(),
+		IsQueued:            isQueued(j),
+		PlannedDuration:     units.ConvertSeconds(j.record.Job.AdmittedPlan.GetDurationSeconds()),
+		RetryForSeconds:     j.getSpec().RetryForSeconds,
+		IsCleaningUp:        j.isCleaningUp() || j.isIdle() && j.record.Outcome != stateDone,
+		IsStopped:           j.isIdle(),
+		Job:                 waitingJob{j},
 	}
 	if locations := j.getSpec().ListLocations(); retry.IsStoreFailure && retry.LocationIndex < len(locations) {
 		o.TaskFailure = outage.Reason{

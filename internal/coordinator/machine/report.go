@@ -13,6 +13,8 @@ import (
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
+const maxExitCauseBytes = 600
+
 // A reportHandler passes the events of each control stream to its gateway and job.
 type reportHandler struct{ table *jobTable }
 
@@ -29,8 +31,14 @@ func (h *reportHandler) HandleReport(gatewayID string, streamID uint64, report *
 		g.ApplyKeepalive(streamID)
 		return true
 	}
+	// The cause is quoted, because an untrusted relay may have written it.
+	exitCause := report.ExitCause[:min(len(report.ExitCause), maxExitCauseBytes)]
+	if exitCause != "" && !report.Final {
+		declareFaulty(j, g, fmt.Sprintf("it crashed with %q", exitCause))
+		return false
+	}
 	if err := describeSender(j, g).SanitizeReport(report); err != nil {
-		g.DeclareLost(err.Error())
+		declareFaulty(j, g, err.Error())
 		return false
 	}
 	if !j.rollback.VerifyGateway(g, report) {
@@ -38,18 +46,32 @@ func (h *reportHandler) HandleReport(gatewayID string, streamID uint64, report *
 	}
 	g.Stream.Open(g, streamID)
 	if err := applyReport(j, g, report); err != nil {
-		g.DeclareLost(err.Error())
+		declareFaulty(j, g, err.Error())
 		return false
 	}
 	if report.Final {
 		closingBytes := fleet.ClosingBytes + g.Stream.EstimateUnreadBytes() + units.Bytes(g.Record.UnmeteredBytes)
 		isStopping := g.State() == fleet.Stopping
-		g.Settle(units.Money(report.Spent+report.Held) + j.pricing.ControlPrice.ComputeCost(closingBytes))
+		g.Account.SettleGrant(units.Money(report.Spent+report.Held) + j.pricing.ControlPrice.ComputeCost(closingBytes))
+		if exitCause != "" && !isStopping {
+			declareFaulty(j, g, fmt.Sprintf("it exited with %q", exitCause))
+		} else {
+			g.RecordExit()
+		}
 		if isStopping {
 			offerVM(j, g)
 		}
 	}
 	return !report.Final
+}
+
+// declareFaulty releases a gateway that has crashed or violated the protocol, as its replacement is likely to do.
+// Only the job's own endpoints can pause it that way. Plans avoid a region whose relays fail.
+func declareFaulty(j *job, g *fleet.Gateway, cause string) {
+	if g.State() != fleet.Releasing && j.getSpec().IsEndpointRegion(g.Region) {
+		j.outages.RecordFault(describeLoss(j, g, cause), j.dispatcher.LastDurableProgress)
+	}
+	g.DeclareLost(cause)
 }
 
 func applyReport(j *job, g *fleet.Gateway, report *wire.Report) error {
@@ -154,7 +176,7 @@ func describeSender(j *job, g *fleet.Gateway) reportcheck.Sender {
 // RejectGateway releases a gateway that has violated the protocol, and forfeits its grant.
 func (h *reportHandler) RejectGateway(gatewayID string, cause error) {
 	if g, exists := h.table.lookupGateway(gatewayID); exists {
-		g.DeclareLost(cause.Error())
+		declareFaulty(g.job, g.Gateway, cause.Error())
 	}
 }
 

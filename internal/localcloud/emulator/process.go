@@ -3,6 +3,9 @@ package emulator
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
+	"io"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,6 +15,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/base/system"
+	"github.com/hopcopy/hopcopy/internal/gateway/control"
 	"github.com/hopcopy/hopcopy/internal/provision"
 )
 
@@ -44,7 +48,7 @@ func (f *fleet) runGateway(running *vm) error {
 		return err
 	}
 	logPath := filepath.Join(f.config.Directory, logDirectory, running.id+".log")
-	logFile, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	logFile, err := os.OpenFile(logPath, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
@@ -57,9 +61,15 @@ func (f *fleet) runGateway(running *vm) error {
 	command.Stdin = bytes.NewReader(launch)
 	command.Stdout = logFile
 	command.Stderr = logFile
-	return system.RunBoundToParent(command, func(process *os.Process) {
+	err = system.RunBoundToParent(command, func(process *os.Process) {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		running.process = process
 	})
+	if err == nil || running.processCtx.Err() != nil {
+		return err
+	}
+	var crashLog control.CrashLog
+	_, readErr := io.Copy(&crashLog, io.NewSectionReader(logFile, 0, math.MaxInt64))
+	return errors.Join(err, readErr, crashLog.ReportCrash(running.processCtx, running.launch))
 }

@@ -23,9 +23,17 @@ open_session() {
   return 1
 }
 
+start_hopcopy() { printf %s "$launch" | TMPDIR=$PWD/scratch ./hopcopy gateway --launch - "$@"; }
+
+run_gateway() {
+  { start_hopcopy --listen :{{.Port}} --advertise "$address" 2>&1 || : >failed; } | tee gateway.log >&2
+  [ -e failed ] || return 0
+  start_hopcopy --report-crash gateway.log
+  return 1
+}
+
 run_gateways() {
-  while mkdir scratch && call_coordinator launch |
-    TMPDIR=$PWD/scratch ./hopcopy gateway --launch - --listen :{{.Port}} --advertise "$address"; do
+  while mkdir scratch && launch=$(call_coordinator launch) && run_gateway; do
     rm -r scratch && call_coordinator next >session && [ -s session ] && read -r token address <session || return
   done
 }

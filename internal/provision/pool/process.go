@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -16,6 +17,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/hopcopy/hopcopy/internal/base/system"
+	"github.com/hopcopy/hopcopy/internal/gateway/control"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -78,8 +80,9 @@ func (p GatewayProcess) RunGateway(ctx context.Context, launch *wire.Launch) err
 		"--launch=-", "--listen="+p.Options.Listen, "--advertise="+p.Options.Advertise,
 		fmt.Sprint("--tls-payload=", p.Options.TLSPayload), "--trace-dir="+p.Options.TraceDirectory)
 	command.Stdin = bytes.NewReader(encoded)
-	command.Stderr = p.Log
-	return system.RunBoundToParent(command, func(process *os.Process) {
+	var crashLog control.CrashLog
+	command.Stderr = io.MultiWriter(&crashLog, p.Log)
+	err = system.RunBoundToParent(command, func(process *os.Process) {
 		go func() {
 			select {
 			case <-p.HostCtx.Done():
@@ -89,4 +92,5 @@ func (p GatewayProcess) RunGateway(ctx context.Context, launch *wire.Launch) err
 			}
 		}()
 	})
+	return errors.Join(err, crashLog.ReportCrash(ctx, launch))
 }

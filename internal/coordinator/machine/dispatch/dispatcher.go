@@ -41,6 +41,8 @@ type Dispatcher struct {
 	Queue *segments.Queue
 	// LastProgress is when a gateway last reported a listing batch, a finished task or newly delivered bytes.
 	LastProgress time.Time
+	// LastDurableProgress omits the bytes of open tasks, which each new holder of a task reports again.
+	LastDurableProgress time.Time
 	// LastDestinationRequest is when a gateway in a destination's region last reported a store request that is no retry.
 	LastDestinationRequest time.Time
 	Retry                  Retry
@@ -89,6 +91,11 @@ func getMaxOpenDeliveredBytes(g *fleet.Gateway) units.Bytes {
 
 // RecordProgress ends the retries of failed tasks.
 func (d *Dispatcher) RecordProgress() {
+	d.recordOpenProgress()
+	d.LastDurableProgress = d.LastProgress
+}
+
+func (d *Dispatcher) recordOpenProgress() {
 	d.LastProgress = d.clock.Now()
 	d.Retry = Retry{}
 }
@@ -178,7 +185,7 @@ func (d *Dispatcher) ApplyCounters(g *fleet.Gateway, previous *wire.Report) {
 		hasIncreased := GetElement(current.OpenDeliveredBytes, index) > GetElement(previous.OpenDeliveredBytes, index)
 		// A retried segment may first send again what its failed tasks delivered.
 		if hasIncreased && (d.Retry.Cause == "" || d.CountDeliveredBytes(index, totals) > totals.MinDeliveredBytes) {
-			d.RecordProgress()
+			d.recordOpenProgress()
 		}
 	}
 }

@@ -258,9 +258,8 @@ func (g *Gateway) Stop() {
 	}
 }
 
-// Settle ends the gateway's spending at finalSpend, after its final report.
-func (g *Gateway) Settle(finalSpend units.Money) {
-	g.Account.SettleGrant(finalSpend)
+// RecordExit releases the gateway after its final report, once its grant is settled.
+func (g *Gateway) RecordExit() {
 	if g.state == Stopping {
 		g.release()
 	} else {

@@ -51,3 +51,18 @@ func (d *crashDetector) describeCrashLoop(o *Observation) (reason Reason) {
 	}
 	return reason
 }
+
+// describeFaultLoop returns the reason for a pause if the series has lasted long enough for the job to separate a
+// destination in its region. Unlike an outage, a fault of the program does not end by itself.
+func (d *crashDetector) describeFaultLoop(o *Observation) (reason Reason) {
+	for region, series := range d.seriesByRegion {
+		hasLasted := series.last.Time.Sub(series.firstTime) >= computeHoldTime(o.Timers)
+		if series.count >= minCrashCount && series.last.Time.After(o.LastDurableProgress) && hasLasted &&
+			region > reason.Region {
+			text := fmt.Sprintf("%d consecutive gateways in %s failed while no task finished: %s",
+				series.count, region, series.last.Cause)
+			reason = Reason{Cause: VMs, Region: region, Text: text}
+		}
+	}
+	return reason
+}

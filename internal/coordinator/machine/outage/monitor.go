@@ -47,8 +47,9 @@ type Monitor struct {
 	isExempt bool
 	vmReason Reason
 	hang     hangDetector
-	crashes  crashDetector
-	probe    probeState
+	// crashes has all losses, and faults those that the gateways have caused themselves.
+	crashes, faults crashDetector
+	probe           probeState
 }
 
 // NewMonitor returns a monitor that continues record.Wait, and updates it in place.
@@ -147,11 +148,20 @@ func (m *Monitor) RecordLoss(loss Loss, lastProgress time.Time) {
 	m.crashes.addLoss(loss, lastProgress)
 }
 
+// RecordFault counts a loss that the gateway has caused itself toward a pause, unless the job has finished some work
+// since the region's previous one.
+func (m *Monitor) RecordFault(loss Loss, lastDurableProgress time.Time) {
+	m.faults.addLoss(loss, lastDurableProgress)
+}
+
 // Update advances the wait, and pauses the job if its outage needs an operator or has lasted too long.
 func (m *Monitor) Update(o *Observation) (decision Decision) {
 	now := o.Clock.Now()
 	if m.record.Wait.GetIsScheduled() {
 		return m.updateScheduledWait(now)
+	}
+	if decision.Pause = m.faults.describeFaultLoop(o); decision.Pause.Text != "" {
+		return decision
 	}
 	wasWaiting := m.IsWaiting()
 	if m.isExempt {

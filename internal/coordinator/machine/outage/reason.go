@@ -35,9 +35,10 @@ type Reason struct {
 
 // Observation is the state of a job that needs gateways.
 type Observation struct {
-	Clock        *policy.Clock
-	Timers       policy.Timers
-	LastProgress time.Time
+	Clock  *policy.Clock
+	Timers policy.Timers
+	// LastProgress and LastDurableProgress are as in dispatch.Dispatcher.
+	LastProgress, LastDurableProgress time.Time
 	// WorkCount changes whenever a gateway starts a store request or receives data.
 	WorkCount int64
 
