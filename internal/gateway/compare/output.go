@@ -85,6 +85,9 @@ func (c *Config) writeSegments(outputs pipeline.Stream[manifest.Output], buffers
 		func(ctx context.Context, output manifest.Output) (stored storedSegment, err error) {
 			defer entrySlots.Release(countSlots(output))
 			defer buffers.ReleaseBuffer(output.Entries)
+			if err := c.restoreSentinels(ctx, output.Segment); err != nil {
+				return stored, err
+			}
 			stored = storedSegment{summary: output.Summarize(c.Layout), checkpoint: output.Checkpoint}
 			c.knownMounts.addRecordWrites(stored.summary.Demands, output.Entries)
 			failureCount := min(int(stored.summary.Failed.Objects), maxReportedFailures)

@@ -56,8 +56,26 @@ func findArchivedMask(entry *manifest.Entry) uint32 {
 	)
 }
 
-// restoreEntries requests or quotes the restores of the entries, and extends their restored copies.
+// restoreEntries precedes the segmenter. It leaves the requests for sentinels to restoreSentinels.
 func (c *Config) restoreEntries(ctx context.Context, entries []manifest.Entry) error {
+	return c.restoreSelected(ctx, entries,
+		func(entry *manifest.Entry) bool { return c.Restores == nil || !c.isSentinel(entry.Key) })
+}
+
+// restoreSentinels follows the segmenter, which also defers an unchanged archived sentinel if its directory changes.
+// The job waits for each such deferral, so each needs a request.
+func (c *Config) restoreSentinels(ctx context.Context, segment manifest.Segment) error {
+	if c.Restores == nil {
+		return nil
+	}
+	return c.restoreSelected(ctx, segment.Entries, func(entry *manifest.Entry) bool {
+		return entry.Role != manifest.RoleRange && entry.Role != manifest.RoleAbsent && c.isSentinel(entry.Key)
+	})
+}
+
+// restoreSelected requests or quotes the restores of the selected entries, and extends their restored copies.
+func (c *Config) restoreSelected(ctx context.Context, entries []manifest.Entry, isSelected func(*manifest.Entry) bool,
+) error {
 	if !c.selection.RestoresArchives() {
 		return nil
 	}
@@ -65,6 +83,7 @@ func (c *Config) restoreEntries(ctx context.Context, entries []manifest.Entry) e
 	for i := range entries {
 		entry := &entries[i]
 		switch mask := findArchivedMask(entry); {
+		case mask == 0 && !entry.UsesRestoredCopy(), !isSelected(entry):
 		case mask != 0 && entry.Archive <= store.ArchiveUnknown:
 			entry.FailDestinations(mask, decision.SourceFailure, "the object is archived, and its store names no tier")
 		case c.Restores == nil:
