@@ -31,3 +31,19 @@ func TestAssignmentNamesNoQueuedJob(t *testing.T) {
 	require.NotNil(t, assignment.GetSpec())
 	require.Empty(t, assignment.UnfinishedJobIds)
 }
+
+// The number of allocations measures the work without a clock.
+func TestWorkOfANewLeaderIsLinearInTheQueue(t *testing.T) {
+	countAllocations := func(jobCount int) float64 {
+		s := newSimulator(t, 1, buildProfile(nil))
+		_, spec := s.addDataset(units.TB, 200, computeCap(units.TB, 2))
+		for index := range jobCount {
+			spec = proto.CloneOf(spec)
+			spec.Selection = &hopcopyv1.Selection{Directories: []string{fmt.Sprintf("run%d/", index)}}
+			s.submitJob(spec)
+		}
+		s.Step()
+		return testing.AllocsPerRun(1, s.ElectLeader)
+	}
+	require.Less(t, countAllocations(400), 5*countAllocations(100))
+}

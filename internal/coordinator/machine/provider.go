@@ -32,6 +32,8 @@ type providerView struct {
 	quotas             allocation.Quotas
 	// isAllocationStale is set when quotas or the demand of a job has changed.
 	isAllocationStale bool
+	// hasChangedTraits makes the allocation stale at the next Flush.
+	hasChangedTraits bool
 }
 
 func (p *providerView) updateQuotas() {

@@ -20,21 +20,30 @@ const (
 	maxQueuedRefreshRate     = 10
 )
 
-// updateDemand makes the next read of any job's allocation follow the present state of j.
+// updateDemand makes the next read of any job's allocation follow the present state of j. If only the traits of a
+// queued job have changed, that waits for the next Flush, because those of all jobs change in the first one of a term.
 func updateDemand(j *job) {
-	if demand := describeDemand(j); j.demand == nil || !demand.Equal(j.demand) {
-		j.demand = demand
-		j.cluster.provider.isAllocationStale = true
+	demand, provider := describeDemand(j), j.cluster.provider
+	switch {
+	case j.demand != nil && demand.Equal(j.demand):
+		return
+	case j.demand != nil && demand.HasSameVMs(j.demand) && len(demand.Held) == 0 && j.allocation != nil &&
+		(j.allocation.Status == allocation.StatusQueued || len(demand.Targets) == 0):
+		provider.hasChangedTraits = true
+	default:
+		provider.isAllocationStale = true
 	}
+	j.demand = demand
 }
 
-// updateDemands calls updateDemand for the jobs that events have changed.
+// updateDemands calls updateDemand for the jobs that events have changed, and ends the delay of all changes.
 func updateDemands(c *cluster) {
 	for _, j := range c.jobs {
 		if j.needsReconcile && (!j.isIdle() || j.allocation != nil) {
 			updateDemand(j)
 		}
 	}
+	c.provider.isAllocationStale = c.provider.isAllocationStale || c.provider.hasChangedTraits
 }
 
 // refreshAllocations allocates the VMs if a demand or a quota has changed, and wakes each job whose verdict has.
@@ -42,7 +51,7 @@ func refreshAllocations(c *cluster) {
 	if !c.provider.isAllocationStale {
 		return
 	}
-	c.provider.isAllocationStale = false
+	c.provider.isAllocationStale, c.provider.hasChangedTraits = false, false
 	var jobs []*job
 	for _, j := range c.jobs {
 		if j.isIdle() {

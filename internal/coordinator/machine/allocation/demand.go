@@ -62,8 +62,11 @@ type Traits struct {
 }
 
 // Equal reports whether both demands lead to the same allocations.
-func (d *Demand) Equal(other *Demand) bool {
-	return d.Traits == other.Traits && slices.Equal(d.Endpoints, other.Endpoints) &&
+func (d *Demand) Equal(other *Demand) bool { return d.Traits == other.Traits && d.HasSameVMs(other) }
+
+// HasSameVMs reports whether the demands differ at most in their Traits.
+func (d *Demand) HasSameVMs(other *Demand) bool {
+	return slices.Equal(d.Endpoints, other.Endpoints) &&
 		maps.Equal(d.Targets, other.Targets) && maps.Equal(d.Held, other.Held)
 }
 

@@ -1,6 +1,8 @@
 package ownership
 
 import (
+	"slices"
+
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/job/selection"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
@@ -82,13 +84,36 @@ func holdsRange(record *wire.JobRecord) bool {
 }
 
 func (r Registry) findLastPredecessor(job *hopcopyv1.Job) (last *wire.JobRecord) {
+	hasSeparateURLs := !hasNestedDestinations(job.Spec)
 	for record := range r.Records {
 		if record.Job.Id == job.Id || job.Spec.DryRun {
 			break
+		}
+		if hasSeparateURLs && areSiblings(record.Job.Spec, job.Spec) {
+			continue
 		}
 		if holdsRange(record) && len(r.listJobOverlaps(record, job.Spec, relationOrdered)) > 0 {
 			last = record
 		}
 	}
 	return last
+}
+
+// areSiblings reports whether two jobs have disjoint directories of the same destination URLs, as those of a watch do.
+// It parses no URL, because a new leader compares each pair of a long queue.
+func areSiblings(a, b *hopcopyv1.JobSpec) bool {
+	return slices.EqualFunc(a.Destinations, b.Destinations, func(x, y *hopcopyv1.Location) bool { return x.Url == y.Url }) &&
+		!selection.GetDirectories(a.Selection).Overlaps(selection.GetDirectories(b.Selection))
+}
+
+// hasNestedDestinations reports whether the URL of one destination lies strictly inside that of another.
+func hasNestedDestinations(spec *hopcopyv1.JobSpec) bool {
+	for _, outer := range spec.Destinations {
+		for _, inner := range spec.Destinations {
+			if prefix, isInside := storeurl.CutLocation(outer.Url, inner.Url); isInside && prefix != "" {
+				return true
+			}
+		}
+	}
+	return false
 }
