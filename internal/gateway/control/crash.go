@@ -79,7 +79,11 @@ func (l *CrashLog) ReportCrash(ctx context.Context, launch *wire.Launch) error {
 	for _, peer := range launch.GetCoordinators() {
 		coordinator := newClient(Config{Credentials: credentials, Dial: transport.DialTCP}, peer, &atomic.Int64{})
 		attemptCtx, cancel := context.WithTimeout(ctx, crashReportTimeout)
-		_, err := coordinator.attachStream(attemptCtx, attemptCtx, func() *wire.Report { return &wire.Report{ExitCause: cause} })
+		_, err := coordinator.attachStream(
+			attemptCtx,
+			attemptCtx,
+			func() *wire.Report { return &wire.Report{ExitCause: cause} },
+		)
 		cancel()
 		coordinator.closeConnection()
 		if err == nil || errors.Is(err, io.EOF) { // The leader ends the stream once it has committed the loss.

@@ -102,7 +102,11 @@ func (r Registry) findLastPredecessor(job *hopcopyv1.Job) (last *wire.JobRecord)
 // areSiblings reports whether two jobs have disjoint directories of the same destination URLs, as those of a watch do.
 // It parses no URL, because a new leader compares each pair of a long queue.
 func areSiblings(a, b *hopcopyv1.JobSpec) bool {
-	return slices.EqualFunc(a.Destinations, b.Destinations, func(x, y *hopcopyv1.Location) bool { return x.Url == y.Url }) &&
+	return slices.EqualFunc(
+		a.Destinations,
+		b.Destinations,
+		func(x, y *hopcopyv1.Location) bool { return x.Url == y.Url },
+	) &&
 		!selection.GetDirectories(a.Selection).Overlaps(selection.GetDirectories(b.Selection))
 }
 
