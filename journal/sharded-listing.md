@@ -131,5 +131,4 @@ by about 100 MiB. Not measured: what fewer tasks cost a small gateway at 150 ms 
 - Duplicates within a job are found only within a shard, so content that two shards share is sent twice.
 - The limit on hashing during the listing applies to each shard.
 - A deletion that frees a name for a key of another shard takes another pass.
-- A shard has no checkpoint while it holds more than 64 sentinels of a directory that began before it.
 - A dry run to a directory is one shard.

@@ -45,7 +45,10 @@ type ListCheckpoint struct {
 	// The counters of the job's and then each destination's selection.MatchCounter over the keys up to last_key.
 	SelectionCounts []int64 `protobuf:"varint,7,rep,packed,name=selection_counts,json=selectionCounts,proto3" json:"selection_counts,omitempty"`
 	// The sentinels whose directories extend beyond last_key, in the format of a manifest segment.
+	// If they are too many, it is a marker, and the directories have them instead.
 	OpenSentinels []byte `protobuf:"bytes,20,opt,name=open_sentinels,json=openSentinels,proto3" json:"open_sentinels,omitempty"`
+	// The number of files that OpenDirectory.sentinel_file has named so far.
+	SentinelFileCount uint64 `protobuf:"varint,640,opt,name=sentinel_file_count,json=sentinelFileCount,proto3" json:"sentinel_file_count,omitempty"`
 	// The directories above last_key, outermost first.
 	OpenDirectories []*OpenDirectory `protobuf:"bytes,22,rep,name=open_directories,json=openDirectories,proto3" json:"open_directories,omitempty"`
 	// A manifest.FailedPrefixes.
@@ -175,6 +178,13 @@ func (x *ListCheckpoint) GetOpenSentinels() []byte {
 	return nil
 }
 
+func (x *ListCheckpoint) GetSentinelFileCount() uint64 {
+	if x != nil {
+		return x.SentinelFileCount
+	}
+	return 0
+}
+
 func (x *ListCheckpoint) GetOpenDirectories() []*OpenDirectory {
 	if x != nil {
 		return x.OpenDirectories
@@ -223,10 +233,12 @@ type OpenDirectory struct {
 	FirstSegment uint64 `protobuf:"varint,1,opt,name=first_segment,json=firstSegment,proto3" json:"first_segment,omitempty"`
 	// One decision.Directory for each destination. Trailing zeros are omitted.
 	States []byte `protobuf:"bytes,2,opt,name=states,proto3" json:"states,omitempty"`
-	// For a directory that spans shards: its sentinels in this shard, each element in the format of a manifest segment.
+	// Its sentinels in this shard, if it spans shards or they are many, each element in the format of a manifest segment.
 	Sentinels [][]byte `protobuf:"bytes,3,rep,name=sentinels,proto3" json:"sentinels,omitempty"`
 	// In closed_directories: the first of the indexes that are reserved for the segments of those of all shards.
 	ReservedIndex uint64 `protobuf:"varint,4,opt,name=reserved_index,json=reservedIndex,proto3" json:"reserved_index,omitempty"`
+	// In a checkpoint: the checksum of the last file in the work store with the sentinels that precede those above.
+	SentinelFile  []byte `protobuf:"bytes,640,opt,name=sentinel_file,json=sentinelFile,proto3" json:"sentinel_file,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -287,6 +299,13 @@ func (x *OpenDirectory) GetReservedIndex() uint64 {
 		return x.ReservedIndex
 	}
 	return 0
+}
+
+func (x *OpenDirectory) GetSentinelFile() []byte {
+	if x != nil {
+		return x.SentinelFile
+	}
+	return nil
 }
 
 // PrivateMasks holds the destinations with an object that its group, or other users, cannot list or read at the source.
@@ -399,7 +418,7 @@ var File_wire_checkpoint_proto protoreflect.FileDescriptor
 const file_wire_checkpoint_proto_rawDesc = "" +
 	"\n" +
 	"\x15wire/checkpoint.proto\x12\n" +
-	"hopcopy.v1\"\x84\a\n" +
+	"hopcopy.v1\"\xb5\a\n" +
 	"\x0eListCheckpoint\x12\x19\n" +
 	"\blast_key\x18\x01 \x01(\fR\alastKey\x12#\n" +
 	"\rsegment_count\x18\x02 \x01(\x04R\fsegmentCount\x12\x1d\n" +
@@ -413,7 +432,8 @@ const file_wire_checkpoint_proto_rawDesc = "" +
 	"\x0fmax_chunk_bytes\x18\x05 \x01(\x03R\rmaxChunkBytes\x12(\n" +
 	"\x10newest_run_start\x18\x06 \x01(\x03R\x0enewestRunStart\x12)\n" +
 	"\x10selection_counts\x18\a \x03(\x03R\x0fselectionCounts\x12%\n" +
-	"\x0eopen_sentinels\x18\x14 \x01(\fR\ropenSentinels\x12D\n" +
+	"\x0eopen_sentinels\x18\x14 \x01(\fR\ropenSentinels\x12/\n" +
+	"\x13sentinel_file_count\x18\x80\x05 \x01(\x04R\x11sentinelFileCount\x12D\n" +
 	"\x10open_directories\x18\x16 \x03(\v2\x19.hopcopy.v1.OpenDirectoryR\x0fopenDirectories\x12'\n" +
 	"\x0ffailed_prefixes\x18\x17 \x03(\fR\x0efailedPrefixes\x12'\n" +
 	"\x0fsegment_version\x18\x18 \x01(\rR\x0esegmentVersion\x12=\n" +
@@ -422,12 +442,13 @@ const file_wire_checkpoint_proto_rawDesc = "" +
 	"\fdemand_bytes\x18\b \x03(\v2+.hopcopy.v1.ListCheckpoint.DemandBytesEntryR\vdemandBytes\x1a>\n" +
 	"\x10DemandBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x15\x10\x16\"\x91\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x15\x10\x16\"\xb7\x01\n" +
 	"\rOpenDirectory\x12#\n" +
 	"\rfirst_segment\x18\x01 \x01(\x04R\ffirstSegment\x12\x16\n" +
 	"\x06states\x18\x02 \x01(\fR\x06states\x12\x1c\n" +
 	"\tsentinels\x18\x03 \x03(\fR\tsentinels\x12%\n" +
-	"\x0ereserved_index\x18\x04 \x01(\x04R\rreservedIndex\":\n" +
+	"\x0ereserved_index\x18\x04 \x01(\x04R\rreservedIndex\x12$\n" +
+	"\rsentinel_file\x18\x80\x05 \x01(\fR\fsentinelFile\":\n" +
 	"\fPrivateMasks\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05other\x18\x02 \x01(\rR\x05other\"8\n" +

@@ -106,17 +106,23 @@ func applyReport(j *job, g *fleet.Gateway, report *wire.Report) error {
 		applySample(j, sample)
 	}
 	for _, batch := range batches {
-		previousCount := int64(j.progress.Pass.Checkpoint.SegmentCount)
+		previousCount := countListedFiles(j)
 		if err := j.dispatcher.ApplyListBatch(g, batch); err != nil {
 			return err
 		}
 		recordAnswers(j)
 		j.controller.isStale = j.controller.isStale || len(batch.Split.GetPoints()) > 0
-		addedCount := int64(j.progress.Pass.Checkpoint.SegmentCount) - previousCount
+		addedCount := countListedFiles(j) - previousCount
 		j.checkpoint.AddCharge(j.cluster.requestPricer.PriceCollection(j.getSpec(), previousCount, addedCount))
 	}
 	j.dispatcher.ApplyResults(g, results, previous)
 	return nil
+}
+
+// countListedFiles returns the number of files that the pass's listing has written to the work store.
+func countListedFiles(j *job) int64 {
+	totals := j.progress.Pass.Checkpoint
+	return int64(totals.SegmentCount + totals.SentinelFileCount)
 }
 
 // releaseFaultyRelays applies the findings of a source gateway. SanitizeReport clears those of a relay.

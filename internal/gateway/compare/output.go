@@ -45,7 +45,11 @@ func (c *Config) storeSegments(ctx context.Context, fill func(context.Context, *
 		segmenter.AllocateEntries, segmenter.OtherWork = buffers.TakeBuffer, c.OtherWork
 		segmenter.Options = c.options
 		segmenter.Options.SkipsArchived = c.options.SkipsArchived && !c.isQuotingRestores()
-		if err := segmenter.RestoreCheckpoint(c.Checkpoint); err != nil {
+		checkpoint, err := manifest.ReadOpenSentinels(ctx, c.Work, c.JobID, c.Pass, c.Checkpoint)
+		if err == nil {
+			err = segmenter.RestoreCheckpoint(checkpoint)
+		}
+		if err != nil {
 			return err
 		}
 		return fill(ctx, segmenter)
@@ -100,6 +104,9 @@ func (c *Config) writeSegments(outputs pipeline.Stream[manifest.Output], buffers
 			}
 			stored.summary.Digest, err = manifest.WriteSegment(ctx, c.Work, c.JobID, c.Pass, output.Index,
 				c.Attempt.Encode(output.Index), output.Segment)
+			if err == nil {
+				err = manifest.WriteSentinelFiles(ctx, c.Work, c.JobID, c.Pass, output.SentinelFiles)
+			}
 			if err == nil && c.ObserveSegment != nil {
 				err = c.ObserveSegment(ctx, output.Entries)
 			}

@@ -44,6 +44,8 @@ type Output struct {
 	OriginIndexes []uint64
 	// Checkpoint is set if the listing can resume after this segment.
 	Checkpoint *wire.ListCheckpoint
+	// SentinelFiles must pass WriteSentinelFiles before Checkpoint is committed.
+	SentinelFiles [][]byte
 	// isUnrelatedToReuse means that no entry has an origin or is large enough to be one.
 	isUnrelatedToReuse bool
 }
@@ -88,6 +90,8 @@ type Segmenter struct {
 	// inheritedCount and closed are as in wire.ListCheckpoint.
 	inheritedCount int
 	closed         []*wire.OpenDirectory
+	// savedClosed describes the sentinels of the first elements of closed that are in the work store.
+	savedClosed []sentinelChain
 	// minSplitBytes is a size up to which no sentinel has its own segments.
 	minSplitBytes units.Bytes
 	// retiredKey is the last released sentinel with RoleAbsent. It needs no withdrawal at the destinations of retiredMask.
@@ -116,7 +120,7 @@ func NewSegmenter(layout Layout, emit func(Output) error) *Segmenter {
 	return s
 }
 
-// RestoreCheckpoint makes a new segmenter continue from checkpoint, which may be nil.
+// RestoreCheckpoint makes a new segmenter continue from checkpoint, which is nil or the result of ReadOpenSentinels.
 func (s *Segmenter) RestoreCheckpoint(checkpoint *wire.ListCheckpoint) error {
 	if checkpoint.GetSegmentCount() > 0 && checkpoint.GetSegmentVersion() != s.totals.SegmentVersion {
 		return fmt.Errorf("%w: another release began the listing", ErrSegmentLost)
@@ -400,7 +404,7 @@ func (s *Segmenter) emitSegment(output Output, isResumable bool) error {
 	if s.lacksCheckpoint = !isResumable; isResumable {
 		output.Checkpoint = proto.CloneOf(s.totals)
 		output.Checkpoint.LastKey = []byte(s.lastKey)
-		s.saveDirectories(output.Checkpoint)
+		s.saveDirectories(&output)
 		output.Checkpoint.FailedPrefixes = slices.Clone(s.failed)
 	}
 	return s.emit(output)

@@ -11,10 +11,11 @@ import (
 )
 
 const (
-	// maxOpenSentinelCount bounds the sentinels that a checkpoint carries. A listing with more cannot resume until it has
-	// left their directories. It is also the number that are released between two looks for a full segment.
+	// maxOpenSentinelCount bounds the sentinels that a checkpoint carries. It names files with the others.
+	// It is also the number that are released between two looks for a full segment.
 	maxOpenSentinelCount = 64
-	// overflowMarker replaces the sentinels in a checkpoint from which no listing can resume.
+	// overflowMarker replaces the sentinels in a checkpoint that needs ReadOpenSentinels. An earlier release, which stored
+	// none of them, does not resume from it.
 	overflowMarker = "overflowed"
 )
 
@@ -139,24 +140,22 @@ func (s *Segmenter) releaseSentinel(sentinel *Entry, depth int) {
 	}
 }
 
-func (s *Segmenter) saveDirectories(checkpoint *wire.ListCheckpoint) {
-	var recent []Entry
-	isOverflowed := slices.ContainsFunc(
-		s.closed,
-		func(closed *wire.OpenDirectory) bool { return len(closed.Sentinels) > 1 },
-	)
-	if !isOverflowed {
-		checkpoint.ClosedDirectories = slices.Clip(s.closed)
-	}
-	for depth := range s.subtrees {
-		directory := &s.subtrees[depth]
-		checkpoint.OpenDirectories = append(checkpoint.OpenDirectories, directory.encodeDirectory())
-		recent, isOverflowed = append(recent, directory.recent...), isOverflowed || len(directory.overflowed) > 0
-	}
+// saveDirectories adds the state of the directories to the checkpoint of output.
+func (s *Segmenter) saveDirectories(output *Output) {
+	checkpoint := output.Checkpoint
 	checkpoint.InheritedCount = uint32(s.inheritedCount)
-	if isOverflowed {
-		checkpoint.OpenSentinels = []byte(overflowMarker)
-	} else if len(recent) > 0 {
+	if slices.ContainsFunc(s.closed, func(closed *wire.OpenDirectory) bool { return len(closed.Sentinels) > 1 }) ||
+		slices.ContainsFunc(s.subtrees, func(directory subtree) bool { return len(directory.overflowed) > 0 }) {
+		s.saveOverflowedDirectories(output)
+		return
+	}
+	checkpoint.ClosedDirectories = slices.Clip(s.closed)
+	var recent []Entry
+	for depth := range s.subtrees {
+		checkpoint.OpenDirectories = append(checkpoint.OpenDirectories, s.subtrees[depth].encodeDirectory())
+		recent = append(recent, s.subtrees[depth].recent...)
+	}
+	if len(recent) > 0 {
 		checkpoint.OpenSentinels = EncodeEntries(recent)
 	}
 }

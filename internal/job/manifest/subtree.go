@@ -21,6 +21,8 @@ type subtree struct {
 	// entries, which take little memory. recent follows them in key order.
 	overflowed [][]byte
 	recent     []Entry
+	// saved describes the part of overflowed that is in the work store.
+	saved sentinelChain
 }
 
 func (s *subtree) addEntry(entry *Entry) {

@@ -93,6 +93,7 @@ func ApplyCheckpoint(s *wire.Shard, checkpoint, totals *wire.ListCheckpoint) err
 	previous := s.Checkpoint
 	s.Checkpoint = checkpoint
 	totals.SegmentCount += checkpoint.GetSegmentCount() - previous.GetSegmentCount()
+	totals.SentinelFileCount += checkpoint.GetSentinelFileCount() - previous.GetSentinelFileCount()
 	totals.NeededObjects += checkpoint.GetNeededObjects() - previous.GetNeededObjects()
 	totals.NeededBytes += checkpoint.GetNeededBytes() - previous.GetNeededBytes()
 	totals.Hashed = &wire.Volume{
