@@ -149,7 +149,7 @@ func TestSavedHistories(t *testing.T) {
 func TestKnownBug467To469HistoriesViolateTheModel(t *testing.T) {
 	const maxAttemptCount = 20
 	for number, expected := range map[int]string{
-		468: "waiting for the restore", 469: "is ignored, expected kept or deleted",
+		469: "is ignored, expected kept or deleted",
 		630: "second delivery",
 	} {
 		t.Run(fmt.Sprint(number), func(t *testing.T) {
