@@ -53,7 +53,8 @@ func parseUnixSeconds(text string) (_ time.Time, isValid bool) {
 	sign := whole[:len(whole)-len(strings.TrimPrefix(whole, "-"))]
 	seconds, err := strconv.ParseInt(sign+"0"+whole[len(sign):], 10, 64)
 	remainder, fractionErr := time.ParseDuration(sign + "0." + fraction + "s")
-	if err != nil || fractionErr != nil || whole == sign && fraction == "" || seconds < minSeconds || seconds > maxSeconds {
+	if err != nil || fractionErr != nil || whole == sign && fraction == "" ||
+		seconds < minSeconds || seconds > maxSeconds {
 		return time.Time{}, false
 	}
 	return time.Unix(seconds, int64(remainder)).UTC(), true
