@@ -12,21 +12,20 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/units"
 )
 
-// queueJobs submits count jobs for one directory, of which all but the first wait without a VM.
-func (s *scenario) queueJobs(count int) (jobIDs []string) {
+// queueJobs submits count jobs that share a directory, of which all but the first wait without a VM.
+func (s *scenario) queueJobs(count int) {
 	for index := range count {
 		spec := proto.CloneOf(s.spec)
-		spec.Selection = &hopcopyv1.Selection{Directories: []string{"run/"}}
-		spec.Labels = map[string]string{"index": fmt.Sprint(index)}
-		jobIDs = append(jobIDs, s.submitJob(spec))
+		spec.Selection = &hopcopyv1.Selection{Directories: []string{"run/", fmt.Sprintf("week%d/", index)}}
+		s.submitJob(spec)
 	}
-	return jobIDs
 }
 
 func TestAssignmentNamesNoQueuedJob(t *testing.T) {
 	s := newScenario(t, 100*units.GB, 2)
 	s.queueJobs(20)
 	s.RunFor(2 * time.Second)
+	require.Len(t, s.Jobs, 20)
 	assignment := s.Provider.ListRunning("east")[0].Assignment
 	require.NotNil(t, assignment.GetSpec())
 	require.Empty(t, assignment.UnfinishedJobIds)
