@@ -13,3 +13,12 @@ After the second restore, no store holds the higher figure, so only not reportin
 | Answer no status for a recovered job until its forfeit is recorded | Not built. It would be sound, but it hides the job and its reason during the outage that the operator must repair |
 
 `TestKnownBug466BackupUndoesAForfeitThatTheWorkStoreCouldNotRecord` has the sequence. The schedule and its check are unchanged.
+
+## Fix
+
+"Only not reporting it would help" was a wrong guess: the work store does hold the higher figure, in the record that the stop could not replace.
+A leader that cannot prove its records to be the newest now withholds that record's whole amount, although its own records have lowered it. Without gateways, that is forfeited.
+
+- **Cost.** A leader change between a job's stop and the record of that stop forfeits the job's last leases and step.
+- **Remainder.** A cap that was lowered below that amount during the same outage still holds, so the figure can then fall to it. That command was not acknowledged.
+- **Test.** `TestBackupKeepsAForfeitThatTheWorkStoreCouldNotRecord` replaces the test above.

@@ -52,7 +52,8 @@ func (h *host) GetRental() funding.CoordinatorRental {
 		EndTime: content.TerminationTime.Add(cloud.DefaultShutdownTime), ComputeNextCost: content.Settings.computeNextCost,
 		ExternalSpend: content.ExternalSpend, ExternalEndedJobIDs: content.ExternalEndedJobIDs,
 		WorkStoreURLs: content.Settings.ListWorkStoreURLs(), PendingEvents: content.PendingEvents, PayerID: content.PayerID,
-		WaitPrice: content.Settings.computeWaitPrice(), Standby: h.keeper.getStatus().charge, Takeover: h.takeover,
+		CancelCost: content.Settings.computeCancelCost(),
+		WaitPrice:  content.Settings.computeWaitPrice(), Standby: h.keeper.getStatus().charge, Takeover: h.takeover,
 	}
 }
 

@@ -126,6 +126,7 @@ func (c *Cluster) computeRequiredCost(ctx context.Context, limitRecord *wire.Spe
 		return 0
 	}
 	rental := funding.Rental{IsLeaseFinal: true, ShutdownTime: cloud.DefaultShutdownTime, BootBytes: maxBootBytes}
+	rental.Coordinator.CancelCost = c.computeCancelCost()
 	restart := funding.RestartCostModel{
 		Pricing: funding.NewRentalPricing(network, c.Lease).ApplyRental(rental).CoverFilters(job.Spec),
 		Record: &wire.JobRecord{

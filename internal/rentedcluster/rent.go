@@ -132,6 +132,9 @@ func (s *Settings) computeNextCost(maxCost units.Money) units.Money {
 	return s.computeFirstCost(s.chooseLifetime(maxCost + s.computeFirstCost(maxLifetime)))
 }
 
+// computeCancelCost returns that of the coordinator which a cancel rents under an exhausted cap.
+func (s *Settings) computeCancelCost() units.Money { return computeRentalCost(s.chooseLifetime(0)) }
+
 // computeWaitPrice bounds what a coordinator and its standby cost while they succeed each other.
 func (s *Settings) computeWaitPrice() units.USDPerHour {
 	lifetime, vmCount := min(minLaterLifetime, s.CoordinatorLifetime), 1.0
@@ -147,6 +150,7 @@ func (s *Settings) computeWaitPrice() units.USDPerHour {
 func (s *Settings) ApplyToQuote(request *quote.Request) {
 	maxCost := cmp.Or(units.Money(request.Spec.GetMaxCostNanodollars()), units.MaxMoney)
 	request.Spent = s.computeFirstCost(s.chooseJobLifetime(request.Spec, maxCost))
+	request.UnplannedCost = s.computeCancelCost()
 	request.Lease = s.Lease + cloud.DefaultShutdownTime
 	request.Profile = request.Profile.EditRegions(func(region *profile.Region) {
 		provider, _ := cloud.SplitRegion(region.Name)

@@ -270,6 +270,11 @@ func (j *job) rejectFinalOutcome() error {
 
 // ResumeJob continues a paused job. A non-nil maxCost replaces the cap, of an active job too.
 func (c *Commands) ResumeJob(id string, maxCost *int64) error {
+	if j := c.cluster.jobsByID[id]; j != nil && j.record.Job.State.IsTerminal() && j.isStopUnrecorded() &&
+		maxCost != nil && *maxCost > j.record.Job.MaxCostNanodollars {
+		j.payForUnrecordedEnd(*maxCost)
+		return nil
+	}
 	j, err := c.cluster.lookupUnfinishedJob(id)
 	if err != nil {
 		return err

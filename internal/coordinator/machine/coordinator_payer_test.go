@@ -47,7 +47,7 @@ func TestJobWaitsForAPausedOneWhileAnotherNeedsTheRentedCoordinator(t *testing.T
 func TestReplacementCoordinatorIsChargedToTheJobThatItNames(t *testing.T) {
 	s := newScenario(t, 100*units.GB, 1.3)
 	s.startJob(time.Second)
-	cost := units.Money(s.spec.GetMaxCostNanodollars())
+	cost := units.Money(s.spec.GetMaxCostNanodollars()) / 2
 	_, spec := s.addDataset(100*units.GB, 10, 10*cost)
 	payerID := s.submitJob(spec)
 	s.RunFor(time.Second)

@@ -118,7 +118,8 @@ func applyCoordinatorRental(j *job) {
 		return
 	}
 	// A job that can finish under this coordinator does not give up finishing for a standby.
-	if standby.Cost <= j.budget.Slack || !now.Add(j.budget.RemainingTime).Before(rental.PauseTime) {
+	isUseful := standby.Cost <= j.budget.Slack || !now.Add(j.budget.RemainingTime).Before(rental.PauseTime)
+	if isUseful && standby.Cost+j.getCleanupCost() <= j.budget.ComputeUnspent() {
 		chargeCoordinator(j, standby.Name, standby.Cost, standby.EndTime)
 	}
 }

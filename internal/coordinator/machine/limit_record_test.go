@@ -260,9 +260,8 @@ func TestUndeclaredRollbackOfTheWorkStoreAndTheStateForgetsTheLaterSpend(t *test
 }
 
 // The forfeit is then stored only in the state that the backup replaces.
-func TestKnownBug466BackupUndoesAForfeitThatTheWorkStoreCouldNotRecord(t *testing.T) {
-	s := newViolatingScenario(t, `spend fell`)
-	s.data, s.spec = s.addDataset(100*units.GB, 200, computeCap(100*units.GB, 1.3))
+func TestBackupKeepsAForfeitThatTheWorkStoreCouldNotRecord(t *testing.T) {
+	s := newScenario(t, 100*units.GB, 1.3)
 	s.startJob(2 * time.Second)
 	s.IsWorkStoreReadOnly = true
 	s.RunFor(time.Minute)
@@ -272,7 +271,7 @@ func TestKnownBug466BackupUndoesAForfeitThatTheWorkStoreCouldNotRecord(t *testin
 	reportedSpend := s.Jobs[s.id].SpentNanodollars
 	s.RestoreBackup(backup)
 	s.RunFor(time.Minute)
-	require.Less(t, s.Jobs[s.id].SpentNanodollars, reportedSpend)
+	require.Equal(t, reportedSpend, s.Jobs[s.id].SpentNanodollars)
 	require.GreaterOrEqual(t, s.Jobs[s.id].SpentNanodollars, s.Provider.ComputeBill(s.id))
 }
 

@@ -73,6 +73,7 @@ func describeJob(j *job) replan.Job {
 		described.Reserve += restart.EstimateFinishCost() + (j.ledger.Settled() + j.budget.PlannedCost).Scale(lateOutageShare)
 	} else {
 		described.Quote.Spent += restart.EstimateFinishCost() + estimateComparisonCost(j)
+		described.Quote.Spent += j.cluster.config.Rental.Coordinator.CancelCost
 		described.Quote.UnplannedCost = restart.ComputeMaxAttributeCost() + restart.UnpaidCost
 	}
 	if j.pass.NeedsRepeat() {

@@ -20,6 +20,10 @@ import (
 // compareWithLimitRecord withholds the money that records newer than the restored ones could have committed.
 // limitRecord is nil if the work store has none.
 func compareWithLimitRecord(j *job, limitRecord *wire.SpendLimitRecord) {
+	j.checkpoint.DurableForfeit = units.Money(limitRecord.GetAmount())
+	if limitRecord.GetWorkStoreLossUnixNanos() != j.cluster.config.WorkStoreLossUnixNanos {
+		j.checkpoint.DurableForfeit = units.MaxMoney // applyWorkStoreLoss would forfeit the cap again.
+	}
 	switch {
 	case limitRecord == nil && j.ledger.SumCommitments() == 0: // Without a durable limit record, the job could commit nothing.
 		submissionCost := j.cluster.requestPricer.PriceSubmission(j.getSpec()).Cost
@@ -44,6 +48,10 @@ func compareWithLimitRecord(j *job, limitRecord *wire.SpendLimitRecord) {
 		j.checkpoint.RestoreLimitRecord(limitRecord.Sequence, bound, summarizeForLimitRecord(limitRecord))
 	}
 	if !j.fleet.HasExactRecords {
+		// A leader that lacked these records may have reported that whole limit record as spent, and could not record it.
+		if amount := units.Money(limitRecord.GetAmount()); amount <= j.cap.GetCeiling() {
+			bound = max(bound, amount)
+		}
 		j.ledger.WithholdUpTo(bound)
 	}
 }

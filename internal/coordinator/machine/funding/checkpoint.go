@@ -34,6 +34,9 @@ const (
 	waitingLimitRecordBackoffDivisor = 20
 	// limitRecordBatchCount records are prepaid at once, and as many stay prepaid, so that a job can end at its cap.
 	limitRecordBatchCount = 8
+	// The retries of an active job leave the money for stopLimitRecordCount records of its stop. Those of a stop then
+	// double their interval, so that money lasts for half a day.
+	stopLimitRecordCount = 16
 )
 
 // ErrLimitRecordUnaffordable means that the cap does not cover another write to the work store.
@@ -79,6 +82,8 @@ type Checkpoint struct {
 	Amount   units.Money
 	// Durable summarizes the last limit record that was confirmed.
 	Durable Summary
+	// DurableForfeit is what that record makes a loss of the replicated state count as spent.
+	DurableForfeit units.Money
 	// Failure is why the last limit record could not be written, or nil.
 	Failure error
 
@@ -86,10 +91,12 @@ type Checkpoint struct {
 	clock  *policy.Clock
 	cap    units.Money
 	// limit is an amount that the newest durable limit record covers, whether or not a pending write takes effect.
-	limit                    units.Money
-	issued                   Summary
-	state                    limitRecordState
-	requestCount             int
+	limit        units.Money
+	issued       Summary
+	state        limitRecordState
+	requestCount int
+	// hasWriteFailed describes the last write that has returned.
+	hasWriteFailed           bool
 	requestTime, lastFailure time.Time
 	// issueTime is when the last limit record was issued, and summaryTime when the first one with the same summary was.
 	issueTime, summaryTime time.Time
@@ -190,7 +197,15 @@ func (c *Checkpoint) BoundAttemptCost(start time.Time) units.Money {
 }
 
 // ComputeMinCap returns the lowest cap that pays for the requests made so far, and for limitRecordCount further ones.
+// A crash loses the prepaid ones, so they count only if the durable limit record already has a stop.
 func (c *Checkpoint) ComputeMinCap(limitRecordCount int) units.Money {
+	if c.Durable.State.IsActive() {
+		limitRecordCount += c.prepaidLimitRecordCount
+	}
+	return c.computeMinCap(limitRecordCount)
+}
+
+func (c *Checkpoint) computeMinCap(limitRecordCount int) units.Money {
 	if c.HasFinalLimitRecord {
 		limitRecordCount--
 	}
@@ -235,8 +250,15 @@ func (c *Checkpoint) CanPayForLimitRecord(outcome hopcopyv1.JobState) bool {
 	if outcome.IsTerminal() {
 		limitRecordCount = 1
 	}
-	minCap := c.ComputeMinCap(limitRecordCount)
-	return minCap == c.ComputeMinCap(0) || minCap <= c.cap
+	if c.hasWriteFailed && !outcome.IsTerminal() && outcome != hopcopyv1.JobState_JOB_STATE_PAUSED {
+		limitRecordCount += stopLimitRecordCount
+	}
+	return c.canPayForLimitRecords(limitRecordCount)
+}
+
+func (c *Checkpoint) canPayForLimitRecords(count int) bool {
+	minCap := c.computeMinCap(count)
+	return minCap == c.computeMinCap(0) || minCap <= c.cap
 }
 
 // GetCurrentFailure returns Failure, or nil if that is ErrLimitRecordUnaffordable and the cap now covers a limit
@@ -315,6 +337,8 @@ func (c *Checkpoint) computeRetryInterval(b *Budget, summary Summary) time.Durat
 		return limitRecordRetryInterval
 	}
 	switch age := c.lastFailure.Sub(c.summaryTime); {
+	case b.Stage == Idle && !c.canPayForLimitRecords(stopLimitRecordCount):
+		return max(limitRecordRetryInterval, age)
 	case b.IsAwaitingVMs || summary.State == hopcopyv1.JobState_JOB_STATE_DONE:
 		return max(limitRecordRetryInterval, age/waitingLimitRecordBackoffDivisor)
 	case b.Stage == Idle:
@@ -350,7 +374,15 @@ func (c *Checkpoint) chooseAmount(b *Budget, state hopcopyv1.JobState) (amount u
 	}
 	step = max(step, minStepCostRatio*c.limitRecordCharge.Cost,
 		observedRate.ComputeCost(stepSpendDuration)+b.VMRate.ComputeCost(stepVMDuration))
-	return min(max(required+step, c.Amount), c.cap), min(required+step/2, c.cap) > c.Amount || c.Amount > c.cap
+	// A loss of the replicated state forfeits the amount, and must leave the money that records the stop.
+	ceiling := c.cap
+	if b.IsAdmitted {
+		ceiling = min(max(required, c.cap-stopLimitRecordCount*c.limitRecordCharge.Cost), c.cap)
+	}
+	if c.Amount <= c.cap {
+		ceiling = max(ceiling, c.Amount)
+	}
+	return min(max(required+step, c.Amount), ceiling), min(required+step/2, ceiling) > c.Amount || c.Amount > c.cap
 }
 
 // ApplyResult applies the result of writing the limit record with the given sequence.
@@ -358,14 +390,14 @@ func (c *Checkpoint) ApplyResult(sequence uint64, err error) {
 	switch {
 	case sequence != c.Sequence:
 	case err != nil:
-		c.state = limitRecordUnconfirmed
+		c.state, c.hasWriteFailed = limitRecordUnconfirmed, true
 		c.recordFailure(err)
 	default:
 		c.state = limitRecordDurable
-		c.limit = c.Amount
+		c.limit, c.DurableForfeit = c.Amount, c.Amount
 		c.Durable = c.issued
-		c.Failure = nil
-		if c.CoversFinalLimitRecord && !c.HasFinalLimitRecord && c.ComputeMinCap(0)+c.limitRecordCharge.Cost <= c.Amount {
+		c.Failure, c.hasWriteFailed = nil, false
+		if c.CoversFinalLimitRecord && !c.HasFinalLimitRecord && c.computeMinCap(0)+c.limitRecordCharge.Cost <= c.Amount {
 			c.HasFinalLimitRecord = true
 			c.AddCharge(c.limitRecordCharge)
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/ledger"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
 	"github.com/hopcopy/hopcopy/internal/plan/quote"
+	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 )
 
 const (
@@ -86,7 +87,11 @@ func (t *RentalPricing) computeRentalCost(regions []string) (cost units.Money) {
 
 // ComputeCleanupCost returns what a cancel needs after the job has paused.
 func (t *RentalPricing) ComputeCleanupCost(spec *hopcopyv1.JobSpec) units.Money {
-	return t.computeRentalCost(spec.ListDestinationRegions())
+	regions := spec.ListDestinationRegions()
+	if spec.GetSelection().RestoresArchives() && storeurl.GetFeatures(spec.GetSource().GetUrl()).RestoresByCopying {
+		regions = spec.ListLocationRegions()
+	}
+	return t.computeRentalCost(regions) + t.rental.Coordinator.CancelCost
 }
 
 // computeReleaseCost bounds the store requests that release the claims of a listing.

@@ -52,6 +52,8 @@ type CoordinatorRental struct {
 	EndTime time.Time
 	// ComputeNextCost returns what the coordinator of a rerun adds to a cap.
 	ComputeNextCost func(maxCost units.Money) units.Money
+	// CancelCost is the least that the coordinator of a later cancel costs.
+	CancelCost units.Money
 	// WaitPrice is what further coordinators and standbys cost a job that outlasts this one.
 	WaitPrice units.USDPerHour
 	// ExternalSpend is what the jobs of the cluster's other work stores have spent of the monthly budget, by month.

@@ -147,7 +147,7 @@ func (r RestartCostModel) ComputePartialRequiredCap() units.Money {
 // addReserve returns workCost with its margin, and with what one new VM in each of the job's regions commits.
 func (r RestartCostModel) addReserve(workCost units.Money) units.Money {
 	return workCost.Scale(requiredMargin) + r.Pricing.ComputeMinBudget(r.Record.Job.Spec) + r.EstimateFinishCost() +
-		r.UnpaidCost + r.ComputeVMReserves(r.Record.Job.Plan.CountVMsByRegion())
+		r.UnpaidCost + r.Pricing.rental.Coordinator.CancelCost + r.ComputeVMReserves(r.Record.Job.Plan.CountVMsByRegion())
 }
 
 // ComputeVMReserves returns what an admission sets aside for one new VM in each endpoint region and each region of vms.
