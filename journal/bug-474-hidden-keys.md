@@ -22,4 +22,4 @@
 - **Rejected.** The destination's rule for all compatible servers: one that lists both names would lose legal keys.
 - **Cost.** On MinIO only: a source that is a copy reads its receipts, each directory with an unlisted receipt costs one `HEAD`, and so does each hidden key. An empty destination is no longer reported ahead of its inventory.
   The inventory has one more field. A proxy that replaces the `Server` header defeats the detection.
-- **Test.** `TestKeysThatMinIOHidesAreNeitherCreatedNorTakenForAbsent`.
+- **Tests.** `TestKeysThatMinIOHidesAreNeitherCreatedNorTakenForAbsent`, and `TestKnownBugMinIOSourceHidesAKeyWithoutAReceipt` for what is open.

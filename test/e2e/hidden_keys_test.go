@@ -43,6 +43,19 @@ func TestKeysThatMinIOHidesAreNeitherCreatedNorTakenForAbsent(t *testing.T) {
 	source.requireObjects("copy", objects)
 }
 
+// No request lists such a key, so the job only warns.
+func TestKnownBugMinIOSourceHidesAKeyWithoutAReceipt(t *testing.T) {
+	f := newFixture(t)
+	destination := f.startProxiedBucket("gs")
+	server, minio := f.startBucketServer(bucketserver.MinIO, "relay")
+	f.CLI.Environment = append(f.CLI.Environment, server.ListEnvironment()...)
+	minio.putObjects(map[string][]byte{"lane1": nil, "lane1/reads": {1}})
+	result := f.RequireExitCode(0, "cp", "--max-cost", "1", "aws:relay=s3://data/run", destination.formatLocation("copy"))
+	require.Contains(t, result.Stdout+result.Stderr, "lists no key below the name of an object")
+	_, _, err := destination.direct.OpenObject(f.Ctx, "copy/lane1/reads")
+	require.ErrorContains(t, err, "404")
+}
+
 func (f *fixture) getAllStatuses(job harness.Job) map[string]string {
 	statuses := map[string]string{}
 	for _, object := range harness.RequireDocument[jobReport](f, 0, "job", "report", job.ID).Objects {
