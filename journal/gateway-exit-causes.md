@@ -30,6 +30,8 @@ It takes three faults in one endpoint region, each of a gateway that started aft
 - A relay is untrusted, so it cannot pause a job. Plans already avoid a region whose relays fail.
 - The causes need not be equal, because a panic's text may hold an address or a key.
 
+With the panic of bug 501 put back, a job on the local cloud, whose VMs boot at once, paused after 19 s and 19 gateways. Its reason named the panic and `split.FindPredecessor`.
+
 ## Remaining
 
 The kernel's kill for lack of memory leaves no message, so it counts as a kill. A new leader starts the series again.
