@@ -113,3 +113,75 @@ func TestWithdrawalFromABucketIsInTheSendersRecord(t *testing.T) {
 	b.requireObjects("copy", map[string][]byte{"run1/S1/reads": []byte("first")})
 	source.requireObjects("run", map[string][]byte{"run1/S2/reads": []byte("second")})
 }
+
+// getRootPairStatuses is getStatuses for a job with the locations of formatRootPair.
+func (f *fixture) getRootPairStatuses(job harness.Job) map[string]string {
+	statuses := map[string]string{}
+	for _, object := range harness.RequireDocument[jobReport](f, 0, "job", "report", job.ID).Objects {
+		statuses[object.Key] = object.Status
+	}
+	return statuses
+}
+
+func TestWithdrawalFindsTheCopiesOfAJobIntoASubdirectory(t *testing.T) {
+	f := newFixture(t)
+	f.StartCluster()
+	f.writeSourceKeys("run1/S1/reads", "run1/S2/reads", "run1/S2/edited", "run1/S2/retained")
+	require.NoError(t, os.MkdirAll(f.destinations[0], 0o755))
+	f.copyLocations(0, f.formatRootPair("run1")...)
+	for _, name := range []string{"reads", "edited"} {
+		require.NoError(t, os.Remove(filepath.Join(f.source, "run1/S2", name)))
+	}
+	for _, name := range []string{"edited", "notes"} {
+		require.NoError(t, os.WriteFile(filepath.Join(f.destinations[0], "run1/S2", name), []byte("the partner's"), 0o644))
+	}
+	job := f.copyLocations(1, append(f.formatRootPair(""), "--exclude", "S2/", "--delete", "--delete-excluded")...)
+	require.Equal(t, map[string]string{
+		"run1/S1/reads": "adopted", "run1/S2/reads": "deleted", "run1/S2/retained": "deleted", "run1/S2/edited": "excluded",
+	}, f.getRootPairStatuses(job))
+	require.NoFileExists(t, filepath.Join(f.destinations[0], "run1/S2/reads"))
+	require.FileExists(t, filepath.Join(f.destinations[0], "run1/S2/notes"))
+}
+
+func TestWithdrawalNamesTheCopiesThatTheSourceNoLongerHas(t *testing.T) {
+	for name, test := range map[string]struct {
+		deliveredPrefix, withdrawnPrefix, expectedKey string
+		// lostRecord is "receipts", or "sender" for the sender's record.
+		lostRecord string
+	}{
+		"same root":      {"", "", "run1/S2/reads", "sender"},
+		"nested root":    {"run1", "", "run1/S2/reads", "sender"},
+		"enclosing root": {"", "run1", "S2/reads", "sender"},
+		"lost receipts":  {"", "", "run1/S2/reads", "receipts"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.writeSourceKeys("run1/S2/reads")
+			require.NoError(t, os.MkdirAll(f.destinations[0], 0o755))
+			f.copyLocations(0, f.formatRootPair(test.deliveredPrefix)...)
+			if test.lostRecord == "sender" {
+				f.CLI.StateDirectory = t.TempDir()
+			} else {
+				f.removeMatches(f.destinations[0], ".hopcopy")
+			}
+			f.source += "-moved"
+			f.writeSourceKeys("run1/S1/reads")
+			job := f.copyLocations(1,
+				append(f.formatRootPair(test.withdrawnPrefix), "--exclude", "S2/", "--delete", "--delete-excluded")...)
+			require.Equal(t, "done", job.State)
+			require.Equal(t, "excluded", f.getRootPairStatuses(job)[test.expectedKey])
+		})
+	}
+}
+
+func TestWithdrawalFromANamedPartnerDeletesAlthoughTheSourceIsACopy(t *testing.T) {
+	f := newFixture(t)
+	f.StartCluster()
+	f.writeSourceKeys("run/S1/reads", "run/S2/reads")
+	f.copyLocations(0, sourceRegion+"="+f.source, sourceRegion+"="+f.source+"-copy")
+	f.source += "-copy"
+	f.copyLocations(0, "--delivery", f.writeDeliveryFile("", `["+ **"]`))
+	job := f.copyLocations(0, "--delivery", f.writeDeliveryFile("", `["- S2/", "+ **"]`), "--delete", "--delete-excluded")
+	require.Equal(t, "deleted", f.getStatuses(job, 1)["run/S2/reads"])
+	require.NoDirExists(t, filepath.Join(f.destinations[1], "run/S2"))
+}

@@ -149,7 +149,6 @@ func TestSavedHistories(t *testing.T) {
 func TestKnownBug467To469HistoriesViolateTheModel(t *testing.T) {
 	const maxAttemptCount = 20
 	for number, expected := range map[int]string{
-		469: "is ignored, expected kept or deleted",
 		630: "second delivery",
 	} {
 		t.Run(fmt.Sprint(number), func(t *testing.T) {

@@ -30,7 +30,9 @@ func (m *absentMerger) appendExcluded(ctx context.Context, key string, records [
 			continue
 		}
 		records[index] = keyRecord{}
-		record.facts.Source, record.facts.IsFromCopy = decision.SourceUnselected, entry.IsFromCopy
+		// A copy may be an original only if the job's arguments are swapped, which those of a named partner cannot be.
+		isNamed := m.spec.GetDestinations()[index].GetPartner() != ""
+		record.facts.Source, record.facts.IsFromCopy = decision.SourceUnselected, entry.IsFromCopy && !isNamed
 		// A directory that stays holds no data of its own.
 		if decided := decision.Decide(
 			record.facts,

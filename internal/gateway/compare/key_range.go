@@ -290,7 +290,8 @@ func (c *Config) reconcileRange(ctx context.Context, reconciler *Reconciler, mat
 	for i := range matched.receiptedKeys {
 		calls.Go(func() error {
 			keys := &matched.receiptedKeys[i]
-			return cmp.Or(keys.resolveUnrecorded(ctx, c.Source), keys.fetchRemoved(ctx))
+			findSent := func(unrecorded []string) ([]bool, error) { return reconciler.findSentKeys(ctx, unrecorded, i) }
+			return cmp.Or(keys.resolveUnrecorded(ctx, c.Source, findSent), keys.fetchRemoved(ctx))
 		})
 	}
 	calls.Go(func() error {

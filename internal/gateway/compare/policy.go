@@ -47,7 +47,8 @@ type Policy struct {
 	// ObserveReceipt, if set, receives each receipt that the inventory reads.
 	ObserveReceipt func(*receipt.Receipt)
 	// FindOtherReceipts, if set, returns the receipts of each of keys that jobs from this source have left in the
-	// directories above and below the destination's root, as if they were its own.
+	// directories above and below the destination's root, as if they were its own. With DeletesExcluded, each receipt
+	// from another source adds one that has only its key.
 	FindOtherReceipts func(ctx context.Context, keys []string) ([][]receipt.Receipt, error)
 }
 

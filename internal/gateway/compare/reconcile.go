@@ -26,10 +26,12 @@ import (
 // Reconciler asks the destinations what they hold, and decides on each entry again. It is safe for concurrent use, and
 // bounds the hashing memory of all its calls together.
 type Reconciler struct {
-	spec         *hopcopyv1.JobSpec
-	hasher       *hasher
-	work         store.Metadata
-	job          *history.Job
+	spec   *hopcopyv1.JobSpec
+	hasher *hasher
+	work   store.Metadata
+	job    *history.Job
+	// earlierJobs may miss the files of the running job.
+	earlierJobs  *history.Index
 	destinations []Destination
 	layout       manifest.Layout
 	options      decision.Options
@@ -47,7 +49,7 @@ func NewReconciler(spec *hopcopyv1.JobSpec, source store.Store, work store.Metad
 	r := &Reconciler{
 		hasher: newHasher(source, hashMemory), destinations: destinations, layout: layout,
 		spec: spec, options: decision.NewOptions(spec.GetSelection()),
-		work: work, job: history.DescribeJob("", spec),
+		work: work, job: history.DescribeJob("", spec), earlierJobs: history.NewIndexOfAllSources(work),
 	}
 	for index, location := range spec.GetDestinations() {
 		if _, isDirectory := storeurl.GetDirectory(location.GetUrl()); isDirectory {

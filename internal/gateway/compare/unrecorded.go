@@ -11,6 +11,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
+	"github.com/hopcopy/hopcopy/internal/job/history"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -70,8 +71,11 @@ func (r *InventoryServer) streamRecovered(encodedKeys [][]byte) pipeline.Stream[
 		for i, key := range encodedKeys {
 			keys[i] = string(key)
 		}
-		recovered, err := r.RecoverReceipts(ctx, keys)
+		recovered, isDelivered, err := r.inspectUnrecorded(ctx, keys)
 		for i := 0; i < len(recovered) && err == nil; i++ {
+			if isDelivered[i] { // Without a source, the receipt names the object and permits no change.
+				recovered[i].Key = keys[i]
+			}
 			if recovered[i].Key != "" {
 				err = emit(receipt.JobReceipt{Receipt: recovered[i]})
 			}
@@ -81,23 +85,52 @@ func (r *InventoryServer) streamRecovered(encodedKeys [][]byte) pipeline.Stream[
 }
 
 // RecoverReceipts returns, for each of keys, which ascend, a receipt of its object if that is the unmodified write of an
-// unfinished job from this source, and otherwise a zero one.
+// unfinished job from this source or, for an excluded key, of one into another root. Otherwise it returns a zero one.
 func (r *InventoryServer) RecoverReceipts(ctx context.Context, keys []string) ([]receipt.Receipt, error) {
-	recovered := make([]receipt.Receipt, len(keys))
+	recovered, _, err := r.inspectUnrecorded(ctx, keys)
+	return recovered, err
+}
+
+// inspectUnrecorded is RecoverReceipts that also reports the excluded keys that a receipt of any source or root knows.
+func (r *InventoryServer) inspectUnrecorded(ctx context.Context, keys []string,
+) (recovered []receipt.Receipt, isDelivered []bool, _ error) {
+	recovered, isDelivered = make([]receipt.Receipt, len(keys)), make([]bool, len(keys))
 	writers, writersErr := r.listUnfinishedWriters(ctx, true)
 	intents, intentsErr := r.findPendingIntents(ctx, keys)
+	others, othersErr := r.findExcludedInOtherRoots(ctx, keys)
 	stored, err := r.LookupReceipts(ctx, keys)
-	if err = errors.Join(writersErr, intentsErr, err); err != nil {
-		return nil, err
+	if err = errors.Join(writersErr, intentsErr, othersErr, err); err != nil {
+		return nil, nil, err
 	}
-	return recovered, r.hasher.visitObjects(ctx, len(keys), func(ctx context.Context, index int) (err error) {
-		i := &inspection{InventoryServer: r, entry: new(manifest.BuildKeyEntry(keys[index], manifest.RoleAbsent))}
+	return recovered, isDelivered, r.hasher.visitObjects(ctx, len(keys), func(ctx context.Context, index int) (err error) {
+		key := keys[index]
+		i := &inspection{InventoryServer: r, entry: new(manifest.BuildKeyEntry(key, manifest.RoleAbsent))}
 		i.stored = stored[index]
-		if i.object, err = r.destination.Stat(ctx, keys[index]); err == nil {
-			recovered[index], err = i.recoverReceipt(ctx, intents[index], writers)
+		written := slices.DeleteFunc(slices.Clone(others[key]), func(other receipt.Receipt) bool {
+			return !other.GetProvenance(r.policy.SourceID).IsWritten()
+		})
+		if i.object, err = r.destination.Stat(ctx, key); err == nil {
+			recovered[index], err = i.recoverReceipt(ctx, slices.Concat(intents[index], written), writers)
 		}
+		hasReceipt := i.stored.Key != "" && !i.stored.State.IsTombstone() || len(others[key]) > 0
+		isDelivered[index] = hasReceipt && r.policy.deletesAsExcluded(key) && !errors.Is(err, store.ErrNotFound)
 		return ignoreObjectFailure(err)
 	})
+}
+
+// findExcludedInOtherRoots returns, by key, the results of Policy.FindOtherReceipts for the excluded ones of keys.
+func (r *InventoryServer) findExcludedInOtherRoots(ctx context.Context, keys []string,
+) (map[string][]receipt.Receipt, error) {
+	excluded := slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return !r.policy.deletesAsExcluded(key) })
+	if len(excluded) == 0 || r.policy.FindOtherReceipts == nil {
+		return nil, nil
+	}
+	found, err := r.policy.FindOtherReceipts(ctx, excluded)
+	receiptsByKey := map[string][]receipt.Receipt{}
+	for index := range found {
+		receiptsByKey[excluded[index]] = found[index]
+	}
+	return receiptsByKey, err
 }
 
 func (i *inspection) recoverReceipt(ctx context.Context, intents []receipt.Receipt, writers []receipt.Delivery,
@@ -129,8 +162,10 @@ func (i *inspection) recoverReceipt(ctx context.Context, intents []receipt.Recei
 }
 
 // resolveUnrecorded replaces the records of objects without receipts by those that the destination recovers.
-// Of the others, it keeps the excluded keys that source has, whose objects may be copies.
-func (k *receiptedKeys) resolveUnrecorded(ctx context.Context, source store.Store) error {
+// Of the others, it keeps the excluded keys that source has or findSent reports, whose objects may be copies.
+func (k *receiptedKeys) resolveUnrecorded(
+	ctx context.Context, source store.Store, findSent func(keys []string) ([]bool, error),
+) error {
 	var unrecorded []*keyRecord
 	for i := range k.missing {
 		if k.missing[i].facts.Copy == decision.CopyUnrecorded {
@@ -142,17 +177,27 @@ func (k *receiptedKeys) resolveUnrecorded(ctx context.Context, source store.Stor
 			return fmt.Errorf("inspect the objects that have no receipt: %w", err)
 		}
 	}
-	err := pipeline.VisitIndexes(ctx, len(unrecorded), sourceLookupConcurrency, func(ctx context.Context, i int) error {
-		record := unrecorded[i]
-		if record.facts.Copy != decision.CopyUnrecorded {
-			return nil
+	var excluded []*keyRecord
+	var excludedKeys []string
+	for _, record := range unrecorded {
+		switch {
+		case record.facts.Copy != decision.CopyUnrecorded:
+		case record.isExcluded && !strings.HasSuffix(record.key, "/"):
+			excluded, excludedKeys = append(excluded, record), append(excludedKeys, record.key)
+		default:
+			record.key = ""
 		}
-		err := store.ErrNotFound
-		if record.isExcluded && !strings.HasSuffix(record.key, "/") {
-			_, err = source.Stat(ctx, record.key)
+	}
+	isSent, err := findSent(excludedKeys)
+	if err != nil {
+		return fmt.Errorf("look up the excluded objects in the sender's record: %w", err)
+	}
+	err = pipeline.VisitIndexes(ctx, len(excluded), sourceLookupConcurrency, func(ctx context.Context, i int) (err error) {
+		if !isSent[i] {
+			_, err = source.Stat(ctx, excluded[i].key)
 		}
 		if errors.Is(err, store.ErrNotFound) {
-			record.key = ""
+			excluded[i].key = ""
 		}
 		return ignoreObjectFailure(err)
 	})
@@ -178,4 +223,18 @@ func (k *receiptedKeys) recoverRecords(ctx context.Context, records []*keyRecord
 		}
 	}
 	return err
+}
+
+// findSentKeys reports, for each of keys, which ascend, whether the last change that the sender's record has for it at the
+// destination at destinationIndex may have left a copy, from any source.
+func (r *Reconciler) findSentKeys(ctx context.Context, keys []string, destinationIndex int) ([]bool, error) {
+	isSent := make([]bool, len(keys))
+	return isSent, r.earlierJobs.RunLookup(ctx, history.Lookup{
+		Keys: keys, IsSelected: func(string, time.Time) bool { return true },
+		Visit: func(keyIndex int, match history.Match) bool {
+			outcome, isFound := match.FindOutcome(r.job.Destinations[destinationIndex])
+			isSent[keyIndex] = isFound && outcome.Change != history.Deleted
+			return isFound
+		},
+	})
 }

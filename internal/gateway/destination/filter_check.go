@@ -38,9 +38,12 @@ func (c *destinationLocker) checkListingAccess(ctx context.Context, target store
 	if err := cmp.Or(historyErr, withdrawalErr); err != nil {
 		return nil, err
 	}
-	err = selection.CheckFilterChange(history.FindLastJob(owner), c.config.Assignment.GetSpec(), c.config.Index)
-	if err != nil {
+	last := history.FindLastJob(owner)
+	if err = selection.CheckFilterChange(last, c.config.Assignment.GetSpec(), c.config.Index); err != nil {
 		return nil, outcome.WithClass(outcome.Fatal, err)
+	}
+	if isNew := last == (selection.LastJob{}) && !history.HasMarker(); isNew && ancestorErr == nil {
+		return owner, c.checkSeries(ctx)
 	}
 	return owner, ancestorErr
 }

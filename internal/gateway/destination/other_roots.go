@@ -28,8 +28,8 @@ func (d *Destination) findOtherReceipts(ctx context.Context, keys []string) ([][
 	sourcePath = strings.TrimSuffix(sourcePath, "/") + "/"
 	for _, ancestor := range storeurl.ListAncestors(url) {
 		prefix, _ := storeurl.CutLocation(ancestor, url)
-		if sourceRoot, hasSuffix := strings.CutSuffix(sourcePath, "/"+prefix); hasSuffix {
-			root := otherRoot{url: ancestor, sourceURL: sourceRoot, addedPrefix: prefix}
+		if sourceRoot, hasSuffix := strings.CutSuffix(sourcePath, "/"+prefix); hasSuffix || d.policy.DeletesExcluded {
+			root := otherRoot{url: ancestor, sourceURL: sourceRoot, addedPrefix: prefix, hasOtherSource: !hasSuffix}
 			if err := d.addOtherReceipts(ctx, root, keys, found); err != nil {
 				return nil, err
 			}
@@ -56,7 +56,11 @@ func (d *Destination) findOtherReceipts(ctx context.Context, keys []string) ([][
 
 // An otherRoot is a directory above or below the destination, and the source of a job that corresponds to this one.
 // One of the prefixes converts this job's keys to that job's.
-type otherRoot struct{ url, sourceURL, addedPrefix, removedPrefix string }
+type otherRoot struct {
+	url, sourceURL, addedPrefix, removedPrefix string
+	// hasOtherSource means that no source corresponds, so that sourceURL is meaningless.
+	hasOtherSource bool
+}
 
 // addOtherReceipts appends to found, which is indexed like keys. It ignores a root that denies access.
 func (d *Destination) addOtherReceipts(ctx context.Context, root otherRoot, keys []string, found [][]receipt.Receipt,
@@ -74,9 +78,13 @@ func (d *Destination) addOtherReceipts(ctx context.Context, root otherRoot, keys
 	source.Url = root.sourceURL
 	sourceID := receipt.ComputeSourceID(source)
 	for i, stored := range receipts {
-		if stored.SourceID == sourceID && !stored.State.IsTombstone() {
+		switch {
+		case stored.Key == "" || stored.State.IsTombstone():
+		case stored.SourceID == sourceID && !root.hasOtherSource:
 			stored.Key, stored.SourceID = keys[i], d.policy.SourceID
 			found[i] = append(found[i], stored)
+		case d.policy.DeletesExcluded:
+			found[i] = append(found[i], receipt.Receipt{Key: keys[i]})
 		}
 	}
 	return nil

@@ -30,6 +30,8 @@ const (
 type Index struct {
 	work     store.Metadata
 	sourceID receipt.SourceID
+	// hasAllSources overrides sourceID.
+	hasAllSources bool
 
 	mutex sync.Mutex
 	// listings holds the most recently used last.
@@ -54,6 +56,9 @@ func NewIndex(work store.Metadata, sourceID receipt.SourceID) *Index {
 	return &Index{work: work, sourceID: sourceID}
 }
 
+// NewIndexOfAllSources is NewIndex for the jobs from any source.
+func NewIndexOfAllSources(work store.Metadata) *Index { return &Index{work: work, hasAllSources: true} }
+
 // getListing returns the cached listing of directory. A new one makes its requests with ctx.
 func (x *Index) getListing(ctx context.Context, directory string) *listing {
 	x.mutex.Lock()
@@ -73,8 +78,9 @@ func (x *Index) getListing(ctx context.Context, directory string) *listing {
 }
 
 func (x *Index) listBlocks(ctx context.Context, directory string) (blocks []fileBlock, _ error) {
-	sourceTag := formatSourceTag(x.sourceID)
-	files, err := listFiles(ctx, x.work, []string{directory}, func(n *fileName) bool { return n.sourceTag == sourceTag })
+	files, err := listFiles(ctx, x.work, []string{directory}, func(n *fileName) bool {
+		return x.hasAllSources || n.sourceTag == formatSourceTag(x.sourceID)
+	})
 	slices.SortFunc(files, compareLowerBounds)
 	for chunk := range slices.Chunk(files, filesPerBlock) {
 		block := fileBlock{files: chunk, last: chunk[0].fileName}
@@ -193,7 +199,7 @@ func (x *Index) RunLookup(ctx context.Context, lookup Lookup) error {
 		} else if err != nil {
 			return err
 		}
-		for i, entries := start, f.entries; i < end && f.job.SourceID == x.sourceID; i++ {
+		for i, entries := start, f.entries; i < end && (x.hasAllSources || f.job.SourceID == x.sourceID); i++ {
 			for len(entries) > 0 && entries[0].Key < keys[i] {
 				entries = entries[1:]
 			}

@@ -214,8 +214,10 @@ func (t *target) isOwnCopy(condition func(*receipt) certainty) certainty {
 // isDeletable reports whether the job deletes the existing copy of a key that the source lacks.
 func (t *target) isDeletable() certainty {
 	copied := t.copy.object
+	mayBeOriginal := t.job.isFromCopy && t.job.Existing != history.PolicyReplace &&
+		(!t.isExcluded() || t.job.PartnerPrefix == "")
 	switch {
-	case !t.job.Deletes || !t.isSelected() && !t.isExcluded() || t.job.isFromCopy && t.job.Existing != history.PolicyReplace:
+	case !t.job.Deletes || !t.isSelected() && !t.isExcluded() || mayBeOriginal:
 		return no
 	case copied.IsCorrupt:
 		return min(maybe, t.isMountKnown())
@@ -242,8 +244,19 @@ func (t *target) isOwnWrite() bool {
 // predictExclusion requires a row for each object that stays, unless its key is neither the source's nor recorded.
 func (t *target) predictExclusion() outcomeSet {
 	outcomes := t.predictRemoval()
-	if t.copy.object != nil && t.source.object != nil && outcomes != outcomeDeleted {
+	if t.copy.object == nil || outcomes == outcomeDeleted {
+		return outcomes
+	}
+	if t.source.object != nil ||
+		slices.ContainsFunc(t.copy.receipts, func(r *receipt) bool { return r.exists == yes && r.root == t.root }) {
 		return outcomes&^outcomeIgnored | outcomeKept
+	}
+	// The sender's record also has the keys that a job only planned to write.
+	if slices.ContainsFunc(
+		t.job.model.jobs,
+		func(job *Job) bool { return job != t.job && job.targetsByPath[t.path] != nil },
+	) {
+		return outcomes | outcomeKept
 	}
 	return outcomes
 }

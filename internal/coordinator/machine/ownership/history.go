@@ -7,14 +7,10 @@ import (
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 )
 
-// ListHistoryKeys returns distinct keys, of which spec shares one with each job that CheckFilters or a root's history
-// relates it to.
+// ListHistoryKeys returns distinct keys, of which spec shares one with each job in the history of one of its roots.
 func ListHistoryKeys(spec *hopcopyv1.JobSpec) (keys []string) {
 	for _, destination := range spec.GetDestinations() {
-		m := findMapping(spec.GetSource().GetUrl(), destination.GetUrl())
-		region := destination.GetRegion()
-		keys = append(keys, "location "+region+" "+storeurl.NormalizeLocation(destination.GetUrl()),
-			"mapping "+region+" "+storeurl.NormalizeLocation(m.sourceURL)+" "+storeurl.NormalizeLocation(m.destinationURL))
+		keys = append(keys, "location "+destination.GetRegion()+" "+storeurl.NormalizeLocation(destination.GetUrl()))
 	}
 	slices.Sort(keys)
 	return slices.Compact(keys)
