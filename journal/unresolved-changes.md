@@ -14,6 +14,8 @@ Whoever revokes a writer resolves its changes, because only then can they no lon
 | A deletion of a segment's copies | The cleanup looks up each marked key | [497](bug-497-canceled-deletion.md) |
 | A replacement in two steps | The fence publishes the verified file | [444](bug-444-absent-key-after-a-crash.md) |
 | A publication without a receipt | Its claim stays until a job has covered every key | [467](bug-467-omitted-key-loses-its-claim.md) |
+| An unanswered request | A record that each final check honours, in any root | [118](bug-118-late-request-changes-a-completed-copy.md) |
+| A change below another root's marker | That marker is suspended until the job or its rerun completes | [498](bug-498-marker-beside-another-root.md) |
 | The removal of the claims | The fence removes the tree | [496](bug-496-claims-directory-blocks-the-fence.md) |
 | A discard of Azure blocks | It no longer touches a committed blob | [500](bug-500-discarded-azure-blocks.md) |
 

@@ -212,6 +212,8 @@ func (g *gateway) prepareTask(task *wire.Task) (func() (*wire.TaskResult, error)
 			result := &wire.TaskResult{Counts: finisher.CountInterruptedSegments(g.ctx, task.GetPass(), task.GetFinish())}
 			if task.GetFinish().GetHasFailures() && spec.GetSelection().GetDeleteRemoved() {
 				result.HasFreedName, err = finisher.HasFreedName(g.ctx, task.GetPass())
+			} else if task.GetFinish().GetComplete() && !task.GetFinish().GetCheckOnly() {
+				result.IsMarkerWithheld, err = finisher.IsMarkerWithheld(g.ctx)
 			}
 			return result, err
 		}, nil

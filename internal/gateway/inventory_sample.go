@@ -23,7 +23,7 @@ func (g *gateway) sampleDestinations() {
 			page, sample := target.SampleInventory(g.ctx, salt)
 			g.roles.node.PrepareReply(proto.Size(page))
 			if page != nil && len(page.Fingerprints)+len(page.DelegatedPrefixes) == 0 && page.NewestRunStart == 0 &&
-				!page.HidesKeys {
+				!page.HidesKeys && !page.HasOtherRoots {
 				g.emptyDestinationMask.Or(1 << index)
 			}
 			if sample != nil {

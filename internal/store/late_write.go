@@ -33,8 +33,9 @@ type MetadataReplacer interface {
 
 // LateRequestChecker is implemented by a Store whose fence may fail to revoke a request.
 type LateRequestChecker interface {
-	// CheckLateRequests returns ErrOutage while a request of a fenced writer can still replace or delete an object.
-	CheckLateRequests(ctx context.Context) error
+	// CheckLateRequests returns ErrOutage while an unanswered request can still replace or delete an object whose key
+	// starts with prefix. It may change the object's version to prevent that.
+	CheckLateRequests(ctx context.Context, prefix string) error
 }
 
 // ClaimTimeSetter is implemented by a Writer that recognizes another gateway's write of an object by its time.

@@ -117,11 +117,11 @@ func (w *watcher) findDownMask() (mask uint32) {
 			wait.GetCause() == hopcopyv1.WaitCause_WAIT_CAUSE_VMS
 		// A job lists again for a destination that its first pass has omitted.
 		isCatchingUp := job.GetState() == hopcopyv1.JobState_JOB_STATE_LISTING &&
-			slices.ContainsFunc(job.GetDestinations(), (*hopcopyv1.DestinationProgress).GetIsComplete)
+			slices.ContainsFunc(job.GetDestinations(), (*hopcopyv1.DestinationProgress).IsCompletedByJob)
 		for index, progress := range job.GetDestinations() {
 			isAwaited := isOutage && wait.GetRegion() == progress.GetRegion() &&
 				wait.GetRegion() != w.Spec.GetSource().GetRegion()
-			if !progress.GetIsComplete() && (progress.GetSeparation() == "down" || isCatchingUp || isAwaited) {
+			if !progress.IsCompletedByJob() && (progress.GetSeparation() == "down" || isCatchingUp || isAwaited) {
 				mask |= w.convertMask(job.GetSpec(), 1<<index)
 			}
 		}

@@ -119,7 +119,9 @@ type ListInventoryResponse struct {
 	// The subdirectories that other jobs of the cluster own, as key prefixes.
 	DelegatedPrefixes [][]byte `protobuf:"bytes,21,rep,name=delegated_prefixes,json=delegatedPrefixes,proto3" json:"delegated_prefixes,omitempty"`
 	// As in store.KeyHider.
-	HidesKeys     bool `protobuf:"varint,22,opt,name=hides_keys,json=hidesKeys,proto3" json:"hides_keys,omitempty"`
+	HidesKeys bool `protobuf:"varint,22,opt,name=hides_keys,json=hidesKeys,proto3" json:"hides_keys,omitempty"`
+	// With deliver_once: a root above or below the destination may have the receipt of a key that has no object.
+	HasOtherRoots bool `protobuf:"varint,630,opt,name=has_other_roots,json=hasOtherRoots,proto3" json:"has_other_roots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -220,6 +222,13 @@ func (x *ListInventoryResponse) GetDelegatedPrefixes() [][]byte {
 func (x *ListInventoryResponse) GetHidesKeys() bool {
 	if x != nil {
 		return x.HidesKeys
+	}
+	return false
+}
+
+func (x *ListInventoryResponse) GetHasOtherRoots() bool {
+	if x != nil {
+		return x.HasOtherRoots
 	}
 	return false
 }
@@ -1028,7 +1037,7 @@ const file_wire_compare_proto_rawDesc = "" +
 	"startAfter\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04salt\x18\x03 \x01(\x06R\x04salt\x12\x19\n" +
-	"\blast_key\x18\x04 \x01(\fR\alastKey\"\xbc\x04\n" +
+	"\blast_key\x18\x04 \x01(\fR\alastKey\"\xe5\x04\n" +
 	"\x15ListInventoryResponse\x12\"\n" +
 	"\ffingerprints\x18\x01 \x01(\fR\ffingerprints\x12\x19\n" +
 	"\blast_key\x18\x02 \x01(\fR\alastKey\x12.\n" +
@@ -1040,7 +1049,8 @@ const file_wire_compare_proto_rawDesc = "" +
 	"\x0fmissing_objects\x18\x14 \x03(\v2\x19.hopcopy.v1.ReceiptedKeysR\x0emissingObjects\x12-\n" +
 	"\x12delegated_prefixes\x18\x15 \x03(\fR\x11delegatedPrefixes\x12\x1d\n" +
 	"\n" +
-	"hides_keys\x18\x16 \x01(\bR\thidesKeys\x1aA\n" +
+	"hides_keys\x18\x16 \x01(\bR\thidesKeys\x12'\n" +
+	"\x0fhas_other_roots\x18\xf6\x04 \x01(\bR\rhasOtherRoots\x1aA\n" +
 	"\x13DirectoryModesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xe2\x01\n" +

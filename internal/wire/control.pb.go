@@ -3193,6 +3193,8 @@ type TaskResult struct {
 	HasArchivedObject bool `protobuf:"varint,710,opt,name=has_archived_object,json=hasArchivedObject,proto3" json:"has_archived_object,omitempty"`
 	// Of a FinishTask with has_failures: such a name is no longer taken.
 	HasFreedName bool `protobuf:"varint,387,opt,name=has_freed_name,json=hasFreedName,proto3" json:"has_freed_name,omitempty"`
+	// Of a FinishTask with complete: another job is changing the root, which therefore has no completion marker.
+	IsMarkerWithheld bool `protobuf:"varint,630,opt,name=is_marker_withheld,json=isMarkerWithheld,proto3" json:"is_marker_withheld,omitempty"`
 	// The part of failed_objects that the listing has counted already, because they failed at another destination.
 	RecountedObjects int64 `protobuf:"varint,371,opt,name=recounted_objects,json=recountedObjects,proto3" json:"recounted_objects,omitempty"`
 	// With DONE: the task was part of a scan that continues.
@@ -3403,6 +3405,13 @@ func (x *TaskResult) GetHasArchivedObject() bool {
 func (x *TaskResult) GetHasFreedName() bool {
 	if x != nil {
 		return x.HasFreedName
+	}
+	return false
+}
+
+func (x *TaskResult) GetIsMarkerWithheld() bool {
+	if x != nil {
+		return x.IsMarkerWithheld
 	}
 	return false
 }
@@ -4464,8 +4473,7 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x0erecounted_pass\x18\x18 \x01(\rR\rrecountedPass\x12)\n" +
 	"\x04scan\x18\x90\x03 \x01(\v2\x14.hopcopy.v1.ScanTaskR\x04scan\":\n" +
 	"\tProbeTask\x12-\n" +
-	"\x06limits\x18\x01 \x01(\v2\x15.hopcopy.v1.LinkProbeR\x06limits\"\xea\n" +
-	"\n" +
+	"\x06limits\x18\x01 \x01(\v2\x15.hopcopy.v1.LinkProbeR\x06limits\"\x99\v\n" +
 	"\n" +
 	"TaskResult\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x121\n" +
@@ -4493,7 +4501,8 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x0funaffected_mask\x18\x86\x01 \x01(\rR\x0eunaffectedMask\x12%\n" +
 	"\x0ehas_taken_name\x18\x8a\x02 \x01(\bR\fhasTakenName\x12/\n" +
 	"\x13has_archived_object\x18\xc6\x05 \x01(\bR\x11hasArchivedObject\x12%\n" +
-	"\x0ehas_freed_name\x18\x83\x03 \x01(\bR\fhasFreedName\x12,\n" +
+	"\x0ehas_freed_name\x18\x83\x03 \x01(\bR\fhasFreedName\x12-\n" +
+	"\x12is_marker_withheld\x18\xf6\x04 \x01(\bR\x10isMarkerWithheld\x12,\n" +
 	"\x11recounted_objects\x18\xf3\x02 \x01(\x03R\x10recountedObjects\x12-\n" +
 	"\x04scan\x18\x90\x03 \x01(\v2\x18.hopcopy.v1.ScanProgressR\x04scan\x121\n" +
 	"\x06verify\x18\x91\x03 \x01(\v2\x18.hopcopy.v1.VerifyResultR\x06verifyJ\x04\b]\x10^\"\xad\r\n" +

@@ -2025,6 +2025,8 @@ type DestinationTotals struct {
 	EarlierWritten *v1.WrittenObjects `protobuf:"bytes,92,opt,name=earlier_written,json=earlierWritten,proto3" json:"earlier_written,omitempty"`
 	// Set only in ProgressRecord.previous_pass: that pass left a completion marker.
 	WasComplete bool `protobuf:"varint,8,opt,name=was_complete,json=wasComplete,proto3" json:"was_complete,omitempty"`
+	// That field of the TaskResult that has completed the destination.
+	IsMarkerWithheld bool `protobuf:"varint,630,opt,name=is_marker_withheld,json=isMarkerWithheld,proto3" json:"is_marker_withheld,omitempty"`
 	// Set from the first result of a FinishTask that continues, until its last.
 	Finish        *FinishScan `protobuf:"bytes,400,opt,name=finish,proto3" json:"finish,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2169,6 +2171,13 @@ func (x *DestinationTotals) GetEarlierWritten() *v1.WrittenObjects {
 func (x *DestinationTotals) GetWasComplete() bool {
 	if x != nil {
 		return x.WasComplete
+	}
+	return false
+}
+
+func (x *DestinationTotals) GetIsMarkerWithheld() bool {
+	if x != nil {
+		return x.IsMarkerWithheld
 	}
 	return false
 }
@@ -3387,7 +3396,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x1bare_restored_copies_deleted\x18\xc7\x05 \x01(\bR\x18areRestoredCopiesDeleted\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\rR\x06number\x125\n" +
 	"\bfailures\x18\x06 \x03(\v2\x19.hopcopy.v1.ObjectFailureR\bfailures\x12;\n" +
-	"\fverification\x18\x90\x03 \x01(\v2\x16.hopcopy.v1.VerifyScanR\fverification\"\xdd\a\n" +
+	"\fverification\x18\x90\x03 \x01(\v2\x16.hopcopy.v1.VerifyScanR\fverification\"\x8c\b\n" +
 	"\x11DestinationTotals\x12*\n" +
 	"\x06needed\x18\x01 \x01(\v2\x12.hopcopy.v1.VolumeR\x06needed\x120\n" +
 	"\tunchanged\x18\x02 \x01(\v2\x12.hopcopy.v1.VolumeR\tunchanged\x12.\n" +
@@ -3406,7 +3415,8 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x12recounted_segments\x18\xa0\x06 \x03(\x04R\x11recountedSegments\x124\n" +
 	"\awritten\x18[ \x01(\v2\x1a.hopcopy.v1.WrittenObjectsR\awritten\x12C\n" +
 	"\x0fearlier_written\x18\\ \x01(\v2\x1a.hopcopy.v1.WrittenObjectsR\x0eearlierWritten\x12!\n" +
-	"\fwas_complete\x18\b \x01(\bR\vwasComplete\x12/\n" +
+	"\fwas_complete\x18\b \x01(\bR\vwasComplete\x12-\n" +
+	"\x12is_marker_withheld\x18\xf6\x04 \x01(\bR\x10isMarkerWithheld\x12/\n" +
 	"\x06finish\x18\x90\x03 \x01(\v2\x16.hopcopy.v1.FinishScanR\x06finish\x1a^\n" +
 	"\x16InterruptedCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12.\n" +

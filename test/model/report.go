@@ -54,6 +54,11 @@ func (w *world) readResult(job *hopcopyv1.Job, copied *history.Copy) oracle.Resu
 		for _, root := range copied.Destinations {
 			w.readMarker(root, job, result.IsPartialByRoot)
 		}
+		for index, progress := range job.GetDestinations() {
+			if progress.GetIsComplete() {
+				w.jobsByID[job.GetId()].CheckCompleteFlag(copied.Destinations[index])
+			}
+		}
 		w.compareCounts(job, rows)
 	})
 	return result

@@ -2294,8 +2294,10 @@ type DestinationProgress struct {
 	HasInexactCounts bool `protobuf:"varint,25,opt,name=has_inexact_counts,json=hasInexactCounts,proto3" json:"has_inexact_counts,omitempty"`
 	// The job has ended without the result of a task of these segments. The failures that it stored do not count.
 	InterruptedSegments []uint64 `protobuf:"varint,800,rep,packed,name=interrupted_segments,json=interruptedSegments,proto3" json:"interrupted_segments,omitempty"`
-	// The destination has its completion marker.
+	// The job has completed the destination, which then had its completion marker.
 	IsComplete bool `protobuf:"varint,30,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	// Set instead of is_complete if the job has completed its directories while another job was changing the root.
+	IsMarkerWithheld bool `protobuf:"varint,630,opt,name=is_marker_withheld,json=isMarkerWithheld,proto3" json:"is_marker_withheld,omitempty"`
 	// "down" or "trailing" while the other destinations do not wait for this one. Otherwise empty.
 	Separation string `protobuf:"bytes,31,opt,name=separation,proto3" json:"separation,omitempty"`
 	// As in Diagnosis, for this destination.
@@ -2436,6 +2438,13 @@ func (x *DestinationProgress) GetInterruptedSegments() []uint64 {
 func (x *DestinationProgress) GetIsComplete() bool {
 	if x != nil {
 		return x.IsComplete
+	}
+	return false
+}
+
+func (x *DestinationProgress) GetIsMarkerWithheld() bool {
+	if x != nil {
+		return x.IsMarkerWithheld
 	}
 	return false
 }
@@ -4406,7 +4415,7 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x18\n" +
 	"\aencoder\x18\x02 \x01(\tR\aencoder\x12\x14\n" +
 	"\x05share\x18\x03 \x01(\x01R\x05share\x12\x16\n" +
-	"\x06saving\x18\x04 \x01(\x01R\x06saving\"\x8a\x06\n" +
+	"\x06saving\x18\x04 \x01(\x01R\x06saving\"\xb9\x06\n" +
 	"\x13DestinationProgress\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x19\n" +
 	"\apartner\x18\xd8\x04 \x01(\tR\apartner\x12)\n" +
@@ -4423,7 +4432,8 @@ const file_hopcopy_v1_job_proto_rawDesc = "" +
 	"\x12has_inexact_counts\x18\x19 \x01(\bR\x10hasInexactCounts\x122\n" +
 	"\x14interrupted_segments\x18\xa0\x06 \x03(\x04R\x13interruptedSegments\x12\x1f\n" +
 	"\vis_complete\x18\x1e \x01(\bR\n" +
-	"isComplete\x12\x1e\n" +
+	"isComplete\x12-\n" +
+	"\x12is_marker_withheld\x18\xf6\x04 \x01(\bR\x10isMarkerWithheld\x12\x1e\n" +
 	"\n" +
 	"separation\x18\x1f \x01(\tR\n" +
 	"separation\x12(\n" +

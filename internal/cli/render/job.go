@@ -64,6 +64,7 @@ type destinationDocument struct {
 	ThroughputGbps   float64  `json:"throughput_gbps"`
 	RemainingSeconds *float64 `json:"remaining_seconds,omitempty"`
 	IsComplete       bool     `json:"is_complete"`
+	IsMarkerWithheld bool     `json:"is_marker_withheld,omitempty"`
 	Separation       string   `json:"separation,omitempty"`
 	CostUSD          float64  `json:"cost_usd"`
 	deliveryDocument
@@ -160,6 +161,7 @@ func buildDestinationDocument(job *hopcopyv1.Job, index int) destinationDocument
 		ThroughputGbps:   progress.GetThroughputGbps(),
 		RemainingSeconds: progress.RemainingSeconds,
 		IsComplete:       progress.GetIsComplete(),
+		IsMarkerWithheld: progress.GetIsMarkerWithheld(),
 		Separation:       progress.GetSeparation(),
 
 		deliveryDocument: buildDeliveryDocument(job, index),

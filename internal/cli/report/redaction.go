@@ -98,7 +98,7 @@ func isDestinationDone(job *hopcopyv1.Job, progress *hopcopyv1.DestinationProgre
 	switch {
 	case counts == nil || counts.GetFailed() > 0 || counts.GetPending() > 0 && !spec.GetDryRun():
 		return false
-	case progress.GetIsComplete():
+	case progress.IsCompletedByJob():
 		return !job.GetState().IsActive() // A running job may check the destination again.
 	}
 	return job.GetState() == hopcopyv1.JobState_JOB_STATE_FAILED && failedObjectsPattern.MatchString(job.GetReason()) &&

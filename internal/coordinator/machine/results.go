@@ -35,6 +35,9 @@ func (o taskOwner) CompleteTask(task *wire.Task, result *wire.TaskResult) {
 		o.progress.Pass.AreRestoredCopiesDeleted = true
 		o.markRecordChanged()
 	case *wire.Task_Finish:
+		if kind.Finish.Complete && !kind.Finish.CheckOnly {
+			o.progress.Pass.Destinations[kind.Finish.DestinationIndex].IsMarkerWithheld = result.IsMarkerWithheld
+		}
 		o.finisher.ApplyFinishedTask(kind.Finish)
 		if result.HasFreedName && o.progress.Pass.HasDeletions {
 			o.pass.MarkStaleAgain() // A deletion has freed a name after its object failed.

@@ -78,6 +78,9 @@ func (r *InventoryServer) InspectEntries(ctx context.Context, entries []manifest
 	if err == nil {
 		err = r.applyReceipts(ctx, found)
 	}
+	if err == nil && request.GetLayout() == nil {
+		err = r.applyOtherConsumptions(ctx, found)
+	}
 	if err == nil {
 		err = r.applyEvidence(ctx, found, request)
 	}

@@ -159,7 +159,7 @@ func (r *inventoryReader) matchObject(object *store.Object, source fingerprint,
 	if r.endsAtMatch = r.seekIdentity(source.identity); !r.endsAtMatch {
 		// The destination does not list a directory that still holds older objects.
 		mayBeUnlisted := object.Kind == store.KindDirectory && len(r.page.Fingerprints) > 0
-		if !mayBeUnlisted && !r.mayHaveKey(source.identity) {
+		if !mayBeUnlisted && !r.page.HasOtherRoots && !r.mayHaveKey(source.identity) {
 			facts.Copy = decision.CopyAbsent
 		}
 		if !r.page.HasOrphanReceipts {

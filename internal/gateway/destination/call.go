@@ -5,6 +5,8 @@ import (
 	"errors"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/dataplane/chunk"
@@ -94,7 +96,16 @@ func (d *Destination) listInventory(ctx context.Context, target store.Store, req
 	if err := d.prepareListingOnce(ctx, target, request.GetSalt()); err != nil {
 		return nil, err
 	}
-	return d.getInventoryServer(target).ListInventory(ctx, request)
+	page, err := d.getInventoryServer(target).ListInventory(ctx, request)
+	if err != nil || !d.policy.DeliversOnce {
+		return page, err
+	}
+	hasOtherRoots, err := d.hasOtherRoots(ctx)
+	if hasOtherRoots {
+		page = proto.CloneOf(page)
+		page.HasOtherRoots = true
+	}
+	return page, err
 }
 
 // A listingPreparation is shared by the calls of one list task, and by the gateway's own sample for it.

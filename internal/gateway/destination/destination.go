@@ -62,6 +62,12 @@ type Destination struct {
 	suppliers         supplierTable
 	lockedDirectories lockedDirectoryCache
 	snapshot          finishSnapshot
+	markerSuspender   markerSuspender
+	// recordedNestedRoots has a key for each file that recordNestedRoot has written.
+	recordedNestedRoots sync.Map
+	// hasNestedRoot and hasEnclosingRoot are the parts of the result of hasOtherRoots.
+	hasNestedRoot    atomic.Bool
+	hasEnclosingRoot atomic.Pointer[bool]
 	// hasKeptCopy means that warnOfKeptCopy has warned.
 	hasKeptCopy atomic.Bool
 	// hasKeptSentinel is set once warnOfKeptSentinel has warned.
@@ -114,7 +120,7 @@ func New(config Config) (*Destination, error) {
 	d.copier = reuse.NewCopier(manifest.NewLayout(config.Assignment), config.MemoryLimit, d.reserveMemory)
 	d.policy.JobID = config.JobID
 	d.policy.CheckNestedOwner = d.resolveNestedOwner
-	d.policy.CheckNestedFilter = d.writers.checkNestedFilter
+	d.policy.CheckNestedFilter = d.inspectSubdirectory
 	d.policy.FindOtherReceipts = d.findOtherReceipts
 	return d, nil
 }

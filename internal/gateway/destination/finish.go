@@ -51,6 +51,8 @@ type finisher struct {
 	writer *scopedWriter
 	// completion is set once this pass has completed the job's range.
 	completion *receipt.Marker
+	// nestedRoots is set by readNestedRoots.
+	nestedRoots []otherRoot
 	// release is set by prepareRelease.
 	release store.PreparedChange
 
@@ -270,6 +272,9 @@ func (f *finisher) endClaim(ctx context.Context, completes bool) (err error) {
 		if err := recordUnfinishedDelivery(ctx, f.target, f.owner); err != nil {
 			f.config.Logger.Warn("the delivery record is left to a later job", "error", f.annotateError(err))
 		}
+	}
+	if err == nil && f.completion != nil {
+		err = f.restoreOtherMarkers(ctx)
 	}
 	switch {
 	case err != nil:

@@ -52,9 +52,10 @@ var errSentinelKept = errors.New("a directory that holds this key cannot change,
 	"remove its sentinel, or that is not an unmodified delivery from this source")
 
 // checkPublication returns a *store.ObjectError if key is below a sentinel that the pass could not withdraw.
+// It first suspends the markers of other roots that cover key.
 func (d *Destination) checkPublication(ctx context.Context, pass *wire.Pass, key string) error {
-	if d.policy.MatchesSentinel == nil {
-		return nil
+	if err := d.suspendOtherMarkers(ctx, pass, key); err != nil || d.policy.MatchesSentinel == nil {
+		return err
 	}
 	target, err := d.config.GetStore()
 	if err != nil {

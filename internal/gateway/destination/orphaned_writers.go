@@ -38,9 +38,14 @@ func (c *destinationLocker) revokeOrphanedAncestorWriters(ctx context.Context, u
 	}
 	if len(scopeIDs) > 0 {
 		var owner *receipt.Owner
-		if owner, err = receipt.ReadOwner(ctx, ancestor); owner == nil && err == nil {
+		if owner, err = receipt.ReadOwner(ctx, ancestor); err == nil && (owner == nil || c.isEndedOwner(owner)) {
 			if err := revokeScopeIDs(ctx, ancestor, scopeIDs); err != nil {
-				return fmt.Errorf("fence the writers %q of enclosing directory %q, which has no owner: %w", scopeIDs, url, err)
+				return fmt.Errorf(
+					"fence the writers %q of enclosing directory %q, which has no running owner: %w",
+					scopeIDs,
+					url,
+					err,
+				)
 			}
 		}
 	}
@@ -48,6 +53,10 @@ func (c *destinationLocker) revokeOrphanedAncestorWriters(ctx context.Context, u
 		return fmt.Errorf("enclosing directory %q: %w", url, err)
 	}
 	return ctx.Err()
+}
+
+func (c *destinationLocker) isEndedOwner(owner *receipt.Owner) bool {
+	return !owner.IsShared() && !c.isOwn(owner) && c.isStale(owner)
 }
 
 // listOpenScopes returns the scope IDs of the writers in target, other than those of sparedJobIDs and of the jobs

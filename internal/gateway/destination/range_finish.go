@@ -79,6 +79,22 @@ func (f *finisher) endRangeClaim(ctx context.Context) error {
 	return f.deleteClaim(ctx)
 }
 
+// IsMarkerWithheld reports whether the root has no marker, although the job has completed its directories.
+func (d *Destination) IsMarkerWithheld(ctx context.Context) (bool, error) {
+	if d.writers.isWholeRoot() || d.config.Assignment.GetSpec().GetDryRun() {
+		return false, nil
+	}
+	target, err := d.config.GetStore()
+	if err != nil {
+		return false, err
+	}
+	marker, err := receipt.ReadValidMarker(ctx, target)
+	if err != nil {
+		return false, d.annotateError(err)
+	}
+	return marker == nil, nil
+}
+
 // abandonRangeClaim removes a claim under which the job has changed nothing. Other jobs may have left the shared record
 // to it.
 func (c *destinationLocker) abandonRangeClaim(

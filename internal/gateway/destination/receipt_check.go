@@ -10,7 +10,6 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/job/scan"
-	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -42,10 +41,7 @@ func (f *finisher) startCheck(ctx context.Context) error {
 
 // checkSampleKey first rules out any further late request, so that it and the later steps find the effect of each.
 func (f *finisher) checkSampleKey(ctx context.Context) error {
-	target, err := f.config.GetStore() // The fence of f.target hides the store's optional interfaces.
-	if checker, isChecker := target.(store.LateRequestChecker); isChecker && !f.task.GetCheckOnly() {
-		err = checker.CheckLateRequests(ctx)
-	}
+	err := f.checkLateRequests(ctx)
 	key := string(f.task.GetSampleKey())
 	// The sample key may be one that has failed.
 	if err != nil || f.task.GetTotal().GetObjects() == 0 || key == "" || f.task.GetHasFailures() {

@@ -34,6 +34,9 @@ func (d *Destination) retireReceipts(ctx context.Context, target store.Store, pa
 	for i := range keys {
 		keys[i] = segment.Entries[i].Key
 	}
+	if err := d.suspendForRemovals(ctx, pass, segment.Entries); err != nil {
+		return err
+	}
 	receipts, err := d.getInventoryServer(target).LookupReceipts(ctx, keys)
 	if err != nil {
 		return err

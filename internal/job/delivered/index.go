@@ -49,7 +49,7 @@ func IsWatchJob(job *hopcopyv1.Job, spec *hopcopyv1.JobSpec) bool {
 // active job, which may yet list a complete destination again.
 func ComputeDeliveredMask(job *hopcopyv1.Job) (mask uint32) {
 	for index, progress := range job.GetDestinations() {
-		isComplete := progress.GetIsComplete() || job.GetState() == hopcopyv1.JobState_JOB_STATE_DONE
+		isComplete := progress.IsCompletedByJob() || job.GetState() == hopcopyv1.JobState_JOB_STATE_DONE
 		if isComplete && progress.GetOmissions().GetObjectsDeferred() == 0 && !job.GetState().IsActive() {
 			mask |= 1 << index
 		}

@@ -15,6 +15,8 @@ type JobHistory struct {
 	marker       *Marker
 	isUnreadable bool
 	unfinished   []Delivery
+	// suspended is the suspended marker. It is read only if there is no marker.
+	suspended *Marker
 }
 
 // ReadJobHistory reads the completion marker and the unfinished deliveries.
@@ -24,7 +26,9 @@ func ReadJobHistory(ctx context.Context, destination store.Metadata) (history Jo
 		history.unfinished, err = ListUnfinished(ctx, destination)
 		return err
 	})
-	history.marker, err = ReadMarker(ctx, destination)
+	if history.marker, err = ReadMarker(ctx, destination); history.marker == nil && err == nil {
+		history.suspended, err = readDocument[Marker](ctx, destination, suspendedMarkerName)
+	}
 	if listErr := reads.Wait(); err == nil && history.marker == nil {
 		err = listErr
 	}
@@ -57,6 +61,9 @@ func (h JobHistory) FindLastJob(owner *Owner) selection.LastJob {
 		origin = owner.Origin
 	case h.isUnreadable:
 		return selection.LastJob{IsUnreadable: true}
+	case h.suspended != nil && !slices.ContainsFunc(h.unfinished,
+		func(delivery Delivery) bool { return delivery.EndTime.After(h.suspended.CompletionTime) }):
+		origin = h.suspended.Origin
 	case len(h.unfinished) > 0:
 		origin = slices.MaxFunc(h.unfinished, func(a, b Delivery) int { return a.EndTime.Compare(b.EndTime) }).Origin
 	}

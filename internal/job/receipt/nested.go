@@ -33,10 +33,11 @@ func cutProofPrefix(key string) (prefix string, isProof bool) {
 	return directory + "/", name == markerName || isUnfinished || fileNamePattern.MatchString(name)
 }
 
-// CutJobRecord returns the subdirectory whose marker, owner record or unfinished delivery is at key.
+// CutJobRecord returns the subdirectory whose marker, suspended marker, owner record or unfinished delivery is at key.
 func CutJobRecord(key string) (subdirectory string, isRecord bool) {
 	subdirectory, name, _ := strings.Cut(key, "/"+store.MetadataDirectory+"/")
-	return subdirectory, name == markerName || name == ownerName || strings.HasPrefix(name, unfinishedDirectory+"/")
+	return subdirectory, name == markerName || name == ownerName || name == suspendedMarkerName ||
+		strings.HasPrefix(name, unfinishedDirectory+"/")
 }
 
 // proofKeys holds, by prefix, the newest receipt file, or another file if there is none.

@@ -41,6 +41,14 @@ func formatForm(key string, partCount int) string {
 	return fmt.Sprintf("%x-%d", digest[:16], partCount)
 }
 
+// formatDeletionPrefix returns the start of the names of the records of a deletion of version.
+func formatDeletionPrefix(key string, version store.Version) string {
+	var partCount int
+	_, suffix, _ := strings.Cut(ExtractTag(version), "-")
+	_, _ = fmt.Sscan(suffix, &partCount) // The ETag of a plain write has no suffix.
+	return joinName(unansweredDirectory, formatForm(key, partCount)+".")
+}
+
 // runDeletion calls send, which deletes version of key. It reports whether a request may still be in flight.
 func (d *deletionRegistry) runDeletion(
 	ctx context.Context, key string, version store.Version, send func(context.Context) error,
@@ -51,10 +59,7 @@ func (d *deletionRegistry) runDeletion(
 		err = send(sendCtx)
 		return isUnanswered.Load(), err
 	}
-	var partCount int
-	_, suffix, _ := strings.Cut(ExtractTag(version), "-")
-	_, _ = fmt.Sscan(suffix, &partCount) // The ETag of a plain write has no suffix.
-	name := joinName(unansweredDirectory, formatForm(key, partCount)+"."+rand.Text())
+	name := formatDeletionPrefix(key, version) + rand.Text()
 	if err := d.metadata.WriteMetadata(ctx, name, nil); err != nil {
 		return false, err
 	}

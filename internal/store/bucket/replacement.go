@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
@@ -27,14 +28,15 @@ type replacementRecord struct {
 }
 
 type replacement struct {
-	Key     string        `json:"key"`
-	Version store.Version `json:"version"`
+	Key        string        `json:"key"`
+	Version    store.Version `json:"version"`
+	IsDeletion bool          `json:"deletion,omitempty"`
 }
 
 func listReplacements(pending []*publication) (replacements []replacement) {
 	for _, p := range pending {
 		if p.isReplacement() {
-			replacements = append(replacements, replacement{p.key, p.observed})
+			replacements = append(replacements, replacement{Key: p.key, Version: p.observed})
 		}
 	}
 	return replacements
@@ -64,6 +66,10 @@ type versionChanger func(context.Context, store.Object) (store.Version, error)
 
 type recordNameKey struct{}
 
+func (r *writerRegistry) withRecordName(ctx context.Context, name string) context.Context {
+	return context.WithValue(ctx, recordNameKey{}, r.root.getMetadataPrefix()+name)
+}
+
 // GetRecordName returns, within Client.ChangeVersion, the name of the file that has recorded the object. That file has
 // what the settings of the object's writer give to a new object.
 func GetRecordName(ctx context.Context) string {
@@ -73,9 +79,8 @@ func GetRecordName(ctx context.Context) string {
 
 // revokeReplacements makes every request that is recorded below directory fail. The writers must be fenced.
 func (r *writerRegistry) revokeReplacements(ctx context.Context, directory string, change versionChanger) error {
-	return r.metadata.streamMetadataNames(directory)(ctx, func(name string) error {
-		return r.revokeNamedRecord(ctx, name, change)
-	})
+	return pipeline.RunEach(ctx, r.metadata.streamMetadataNames(directory), uploadConcurrency,
+		func(ctx context.Context, name string) error { return r.revokeNamedRecord(ctx, name, change) })
 }
 
 // readRecord returns an empty record for a file that it cannot decode.
@@ -102,10 +107,16 @@ func (r *writerRegistry) revokeNamedRecord(ctx context.Context, name string, cha
 	err = VisitConcurrently(ctx, record.Replacements, func(ctx context.Context, recorded replacement) error {
 		object, err := r.root.client.StatObject(ctx, r.root.prefix+recorded.Key)
 		if err == nil && object.Version == recorded.Version {
-			_, err = change(context.WithValue(ctx, recordNameKey{}, r.root.getMetadataPrefix()+name), object)
+			_, err = change(r.withRecordName(ctx, name), object)
 		}
 		if !store.IsObjectError(err) && !errors.Is(err, store.ErrChanged) {
-			return ignoreNotFound(err)
+			mayRecur := false
+			if err = ignoreNotFound(err); err == nil {
+				mayRecur, err = r.mayMatchAgain(ctx, recorded)
+			}
+			if !mayRecur {
+				return err
+			}
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -119,4 +130,14 @@ func (r *writerRegistry) revokeNamedRecord(ctx context.Context, name string, cha
 		return err
 	}
 	return r.metadata.deleteFile(ctx, name)
+}
+
+// mayMatchAgain reports whether a later object of the key can satisfy the condition of a request that is in flight.
+func (r *writerRegistry) mayMatchAgain(ctx context.Context, recorded replacement) (bool, error) {
+	if !r.root.conventions.HasContentTags || !recorded.IsDeletion {
+		return r.root.conventions.HasContentTags, nil
+	}
+	page, err := r.root.client.ListPage(ctx,
+		ListRequest{Prefix: r.root.getMetadataPrefix() + formatDeletionPrefix(recorded.Key, recorded.Version)})
+	return len(page.Objects) > 0 || page.NextToken != "", err
 }

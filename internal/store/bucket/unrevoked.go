@@ -1,17 +1,22 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"maps"
 	"path"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
 const (
-	// unrevokedDirectory holds a replacementRecord of the requests that a fence could not revoke.
+	// unrevokedDirectory holds a replacementRecord of the unanswered requests whose version exists, or may return.
 	unrevokedDirectory = "unrevoked"
 	// requestLifetime covers the 15 minutes for which S3 accepts a signed request, and the retries of a request.
 	requestLifetime = store.RequestLifetime
@@ -31,24 +36,67 @@ func (r *writerRegistry) recordUnrevoked(ctx context.Context, recordName string,
 	return r.metadata.WriteMetadata(ctx, joinName(unrevokedDirectory, path.Base(recordName)), encoded)
 }
 
-// CheckLateRequests implements store.LateRequestChecker. It deletes the records that have expired.
-func (r *writerRegistry) CheckLateRequests(ctx context.Context) error {
-	return r.metadata.streamMetadataNames(unrevokedDirectory)(ctx, func(name string) error {
+// readUnrevoked returns the unexpired requests by key, and deletes the other records.
+func (r *writerRegistry) readUnrevoked(ctx context.Context, prefix string) (map[string]*lateRequests, error) {
+	requestsByKey := map[string]*lateRequests{}
+	err := r.metadata.streamMetadataNames(unrevokedDirectory)(ctx, func(name string) error {
 		record, err := r.readRecord(ctx, name)
 		if err != nil {
 			return ignoreNotFound(err)
 		}
 		if !time.Now().Before(record.Expiry) {
-			return r.metadata.deleteFile(ctx, name)
+			_ = r.metadata.deleteFile(ctx, name) // The credentials of a job into another root may only permit reads.
+			return nil
 		}
-		return VisitConcurrently(ctx, record.Replacements, func(ctx context.Context, recorded replacement) error {
-			object, err := r.root.client.StatObject(ctx, r.root.prefix+recorded.Key)
-			if err != nil || object.Version != recorded.Version {
-				return ignoreNotFound(err)
+		for _, recorded := range record.Replacements {
+			if !strings.HasPrefix(recorded.Key, prefix) {
+				continue
 			}
-			return fmt.Errorf("%w: a request that got no reply could replace or delete %q until %s, "+
-				"and the bucket has refused the rewrite that revokes it",
-				store.ErrOutage, recorded.Key, record.Expiry.UTC().Format(time.RFC3339))
-		})
+			if requestsByKey[recorded.Key] == nil {
+				requestsByKey[recorded.Key] = &lateRequests{recorded.Key, name, map[store.Version]time.Time{}}
+			}
+			if expiries := requestsByKey[recorded.Key].expiryByVersion; record.Expiry.After(expiries[recorded.Version]) {
+				expiries[recorded.Version] = record.Expiry
+			}
+		}
+		return nil
 	})
+	return requestsByKey, err
+}
+
+// lateRequests holds the versions of key that an unanswered request would replace or delete.
+type lateRequests struct {
+	key string
+	// recordName is one of their records.
+	recordName      string
+	expiryByVersion map[store.Version]time.Time
+}
+
+// CheckLateRequests implements store.LateRequestChecker.
+func (r *writerRegistry) CheckLateRequests(ctx context.Context, prefix string) error {
+	requestsByKey, err := r.readUnrevoked(ctx, prefix)
+	if err != nil {
+		return err
+	}
+	return VisitConcurrently(ctx, slices.Collect(maps.Values(requestsByKey)), r.revokeLateRequests)
+}
+
+// revokeLateRequests rewrites an object that has a recorded version, as after an S3 ETag has returned. It leaves a key
+// with several recorded versions alone, because the rewrite could give it another of them.
+func (r *writerRegistry) revokeLateRequests(ctx context.Context, requests *lateRequests) error {
+	object, err := r.root.client.StatObject(ctx, r.root.prefix+requests.key)
+	expiry, isRecorded := requests.expiryByVersion[object.Version]
+	if err != nil || !isRecorded {
+		return ignoreNotFound(err)
+	}
+	if len(requests.expiryByVersion) == 1 && r.root.conventions.HasContentTags {
+		version, err := r.root.client.ChangeVersion(r.withRecordName(ctx, requests.recordName), object)
+		if err == nil && version != object.Version || errors.Is(err, store.ErrNotFound) {
+			return nil
+		} else if errors.Is(err, store.ErrOutage) || ctx.Err() != nil {
+			return cmp.Or(err, ctx.Err())
+		}
+	}
+	return fmt.Errorf("%w: a request that got no reply could replace or delete %q until %s, and no rewrite revokes it",
+		store.ErrOutage, requests.key, expiry.UTC().Format(time.RFC3339))
 }

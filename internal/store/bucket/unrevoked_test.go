@@ -33,19 +33,19 @@ func TestUnrevokedRequestIsReportedUntilItsVersionIsGoneOrItExpires(t *testing.T
 	update := buildUpdate("replaced", "new", versions[0].Version)
 	b.interruptPublication(t, storetest.OpenWriter(t, b.store, "replacer"), update)
 	fenceWithoutTags("replacer")
-	err = checker.CheckLateRequests(t.Context())
+	err = checker.CheckLateRequests(t.Context(), "")
 	require.ErrorIs(t, err, store.ErrOutage)
 	require.ErrorContains(t, err, `"replaced" until 2`)
 	storetest.PutObjects(t, next, update)
-	require.NoError(t, checker.CheckLateRequests(t.Context()))
+	require.NoError(t, checker.CheckLateRequests(t.Context(), ""))
 
 	deleter := storetest.OpenWriter(t, b.store, "deleter")
 	b.interruptRequest(t, isDataDeletion, func(ctx context.Context) error {
 		return deleter.DeleteObject(ctx, store.Deletion{Key: "deleted", Version: versions[1].Version})
 	})
 	fenceWithoutTags("deleter")
-	require.ErrorContains(t, checker.CheckLateRequests(t.Context()), `"deleted" until 2`)
+	require.ErrorContains(t, checker.CheckLateRequests(t.Context(), ""), `"deleted" until 2`)
 	b.ageRecords(t, "unrevoked", "", "expiry")
-	require.NoError(t, checker.CheckLateRequests(t.Context()))
+	require.NoError(t, checker.CheckLateRequests(t.Context(), ""))
 	require.Empty(t, storetest.CollectItems(t, b.store.ListMetadata(t.Context(), "unrevoked")))
 }

@@ -256,7 +256,10 @@ func (w *writer) writeGroup(ctx context.Context, pending []*publication) error {
 			func(ctx context.Context, p *publication) error { return w.writeConditionally(ctx, p, replacementName) })
 	}
 	if err = w.staging.discardUnpublished(ctx, batch, pending, err); err == nil && replacementName != "" {
-		err = w.metadata.deleteFile(ctx, replacementName)
+		unanswered := slices.DeleteFunc(slices.Clone(pending), func(p *publication) bool { return !p.isUnanswered.Load() })
+		if err = w.writers.recordUnrevoked(ctx, replacementName, listReplacements(unanswered)); err == nil {
+			err = w.metadata.deleteFile(ctx, replacementName)
+		}
 	}
 	return cmp.Or(fenceErr, err)
 }

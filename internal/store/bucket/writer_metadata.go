@@ -232,7 +232,8 @@ func (w *writer) DeleteObject(ctx context.Context, deletion store.Deletion) erro
 
 // deleteRevocably keeps a replacement record while a request may still remove object, which a later job could accept.
 func (w *writer) deleteRevocably(ctx context.Context, key string, object store.Object) error {
-	replacementName, err := w.recordReplacements(ctx, []replacement{{key, object.Version}}, nil)
+	deletion := []replacement{{Key: key, Version: object.Version, IsDeletion: true}}
+	replacementName, err := w.recordReplacements(ctx, deletion, nil)
 	if err != nil {
 		return err
 	}
@@ -248,6 +249,9 @@ func (w *writer) deleteRevocably(ctx context.Context, key string, object store.O
 		isInFlight = isInFlight || isUnanswered
 		return err
 	}, func() error { return w.probeDeletions(ctx) })
+	if err == nil && isInFlight && w.root.conventions.HasContentTags {
+		err = w.writers.recordUnrevoked(ctx, replacementName, deletion)
+	}
 	if err == nil || !isInFlight {
 		_ = w.metadata.deleteFile(ctx, replacementName) // A record that stays is deleted by the next fence.
 	}

@@ -23,11 +23,18 @@ func listRanges(spec *history.Copy) (paths []history.Path) {
 
 // Overlaps reports whether two jobs may not run at the same time.
 func Overlaps(a, b *history.Copy) bool {
-	return slices.ContainsFunc(listRanges(a), func(first history.Path) bool {
+	return isPartOfCopy(a, b) || isPartOfCopy(b, a) || slices.ContainsFunc(listRanges(a), func(first history.Path) bool {
 		return slices.ContainsFunc(listRanges(b), func(second history.Path) bool {
 			return strings.HasPrefix(string(first), string(second)) || strings.HasPrefix(string(second), string(first))
 		})
 	})
+}
+
+// isPartOfCopy reports whether inner copies a subdirectory of the source of outer to the same one of a destination.
+func isPartOfCopy(outer, inner *history.Copy) bool {
+	prefix, isInside := inner.Source.CutPrefix(outer.Source)
+	return isInside && prefix != "" && slices.ContainsFunc(outer.Destinations,
+		func(root history.Path) bool { return slices.Contains(inner.Destinations, root+history.Path(prefix)) })
 }
 
 func (m *Model) listRunningJobs() []*Job {
@@ -82,7 +89,7 @@ func (j *Job) checkRowsInRange(result Result) {
 func (j *Job) RecordRangeEnd(root history.Path, isComplete bool) {
 	delete(j.isWriting, root)
 	if isComplete {
-		j.hasMarker[root] = true
+		j.recordCompletion(root)
 	}
 }
 
@@ -107,5 +114,12 @@ func (m *Model) CheckSharedMarkers(jobs []*Job) {
 				m.AddViolation("done without a marker", "%s, after all jobs for its directories", root)
 			}
 		}
+	}
+}
+
+// CheckCompleteFlag runs if the status of j says that root is complete.
+func (j *Job) CheckCompleteFlag(root history.Path) {
+	if !j.hadRootMarker[root] {
+		j.model.AddViolation("complete without a marker", "%s", root)
 	}
 }

@@ -29,6 +29,8 @@ type Job struct {
 	lostMountRoots []history.Path
 	// isWriting holds the roots that the job has changed, and has neither completed nor recorded as unfinished since.
 	isWriting map[history.Path]bool
+	// hadRootMarker holds the roots that have had a completion marker since the job completed them.
+	hadRootMarker map[history.Path]bool
 	// hasMarker holds the roots that the job has completed.
 	hasMarker     map[history.Path]bool
 	targetsByPath map[history.Path]*target
@@ -56,8 +58,15 @@ type target struct {
 // StartJob must precede the job's first request.
 func (m *Model) StartJob(spec *history.Copy, isFromCopy bool, now time.Time) *Job {
 	job := &Job{
-		Copy: spec, model: m, startTime: now, isFromCopy: isFromCopy, number: len(m.jobs) + 1,
-		hasMarker: map[history.Path]bool{}, targetsByPath: map[history.Path]*target{}, sourceVersions: map[string][]*Object{},
+		Copy:           spec,
+		model:          m,
+		startTime:      now,
+		isFromCopy:     isFromCopy,
+		number:         len(m.jobs) + 1,
+		hadRootMarker:  map[history.Path]bool{},
+		hasMarker:      map[history.Path]bool{},
+		targetsByPath:  map[history.Path]*target{},
+		sourceVersions: map[string][]*Object{},
 	}
 	m.jobs, job.isWriting = append(m.jobs, job), map[history.Path]bool{}
 	for _, key := range spec.ListedKeys {

@@ -32,6 +32,8 @@ type Object struct {
 	isLate bool
 	// isRewritten means that a fence has changed the version.
 	isRewritten bool
+	// completedJob is the last job that has completed a destination with this version as the copy of a selected key.
+	completedJob *Job
 	// isEditedBetweenJobs means that another program has written it while no job ran, and so after every receipt of it.
 	isEditedBetweenJobs bool
 }
@@ -71,13 +73,18 @@ type Model struct {
 	statesByPath map[history.Path]*keyState
 	// markerJobs holds, by root, the job whose completion marker exists.
 	markerJobs map[history.Path]*Job
-	jobs       []*Job
-	violation  *Violation
+	// markerSources holds, by root, the source of its last marker.
+	markerSources map[history.Path]history.Path
+	jobs          []*Job
+	violation     *Violation
 }
 
 // NewModel returns a model of empty buckets.
 func NewModel() *Model {
-	return &Model{statesByPath: map[history.Path]*keyState{}, markerJobs: map[history.Path]*Job{}}
+	return &Model{
+		statesByPath: map[history.Path]*keyState{}, markerJobs: map[history.Path]*Job{},
+		markerSources: map[history.Path]history.Path{},
+	}
 }
 
 // GetViolation returns the first violation, or nil.
@@ -135,6 +142,7 @@ func (m *Model) RecordVersionChange(path history.Path, generation int64, modTime
 	state := m.getState(path)
 	rewritten := *state.object
 	rewritten.Generation, rewritten.ModTime, rewritten.isRewritten = generation, modTime, true
+	rewritten.completedJob = nil
 	for _, job := range m.listRunningJobs() {
 		job.recordRewrite(path)
 	}

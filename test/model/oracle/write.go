@@ -45,20 +45,34 @@ func (j *Job) CheckWrite(write Write) {
 
 // isPermittedLateWrite is the limit of docs/guarantees.md on late requests.
 func (t *target) isPermittedLateWrite(write Write) bool {
-	switch {
-	case t.job.isUnfenced(t.root):
-		return true
-	case t.copy.object == nil:
+	if t.copy.object == nil {
 		// After an unanswered deletion of an upload, only a plain write gives the key another ETag.
-		return !t.job.DeliversOnce && !t.isSentinel() || write.IsPlainS3Write && t.copy.hasJobDeletion
-	case t.copy.object.IsArchived && !write.HasReusedTag:
-		return true // No fence can change the version that the job had decided to replace.
-	case write.Object == nil:
-		// Only a job into the same root knows of the deletion, and avoids its ETag. A fence may restore that ETag.
-		deleted := t.copy.object
-		return write.HasReusedTag && (deleted.writtenRoot != t.root || deleted.isLate || deleted.isRewritten)
+		return t.job.isUnfenced(t.root) || !t.job.DeliversOnce && !t.isSentinel() ||
+			write.IsPlainS3Write && t.copy.hasJobDeletion
 	}
-	return write.HasReusedTag
+	// No fence can revoke these requests, so no job completes while one could change its copy.
+	isIrrevocable := t.job.isUnfenced(t.root) || t.copy.object.IsArchived || write.HasReusedTag
+	return isIrrevocable && !t.isCompletedSinceRequest()
+}
+
+// isCompletedSinceRequest reports whether the job of t, or a later one, has completed with the present copy.
+func (t *target) isCompletedSinceRequest() bool {
+	m, completed := t.job.model, t.copy.object.completedJob
+	if completed == t.job {
+		return t.job.isDone || m.markerJobs[t.root] == t.job
+	}
+	return slices.Index(m.jobs, completed) > slices.Index(m.jobs, t.job)
+}
+
+// recordCompletion records that j has completed root.
+func (j *Job) recordCompletion(root history.Path) {
+	j.hasMarker[root], j.hadRootMarker[root] = true, j.hadRootMarker[root] || j.model.markerJobs[root] != nil
+	for _, t := range j.listTargets(root) {
+		if copied, source := t.copy.object, t.source.object; copied != nil && source != nil && t.isSelected() &&
+			copied.Value == source.Value {
+			copied.completedJob = j
+		}
+	}
 }
 
 // isUnfenced reports whether the cleanup of j has failed, and no later job has changed or completed root.
@@ -74,8 +88,12 @@ func (j *Job) isUnfenced(root history.Path) bool {
 }
 
 func (t *target) checkDirectoryOpen() {
-	if t.job.model.markerJobs[t.root] != nil {
-		t.job.model.AddViolation("change under the marker", "%s", t.path)
+	m := t.job.model
+	for root := range m.markerJobs {
+		key, isInside := t.path.CutPrefix(root)
+		if root == t.root || isInside && m.markerSources[root]+history.Path(key) == t.sourcePath {
+			m.AddViolation("change under the marker", "%s, where %s has one", t.path, root)
+		}
 	}
 	t.checkSentinelsWithdrawn()
 }
@@ -145,7 +163,13 @@ func (j *Job) CheckMarker(root history.Path, isPresent bool) {
 		delete(m.markerJobs, root)
 		return
 	}
-	m.markerJobs[root], j.hasMarker[root] = j, true
+	if m.markerJobs[root] = j; slices.Contains(j.Destinations, root) {
+		m.markerSources[root] = j.Source
+		j.recordCompletion(root)
+	}
+	for _, running := range m.listRunningJobs() {
+		running.hadRootMarker[root] = running.hasMarker[root]
+	}
 	j.checkOtherWriters(root)
 	if j.hasEnded {
 		m.AddViolation("marker after the end of its job", "%s", root)

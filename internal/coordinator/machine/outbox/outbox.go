@@ -48,10 +48,11 @@ type requestBody struct {
 }
 
 type partnerBody struct {
-	Name            string `json:"name"`
-	IsComplete      bool   `json:"is_complete"`
-	ObjectsVerified int64  `json:"objects_verified"`
-	ObjectsFailed   int64  `json:"objects_failed"`
+	Name             string `json:"name"`
+	IsComplete       bool   `json:"is_complete"`
+	IsMarkerWithheld bool   `json:"is_marker_withheld,omitempty"`
+	ObjectsVerified  int64  `json:"objects_verified"`
+	ObjectsFailed    int64  `json:"objects_failed"`
 }
 
 // listPartners omits the destinations without a name, because a URL does not belong in a chat message.
@@ -59,7 +60,8 @@ func listPartners(view *hopcopyv1.Job) (partners []partnerBody) {
 	for _, progress := range view.Destinations {
 		if progress.Partner != "" {
 			partners = append(partners, partnerBody{
-				progress.Partner, progress.IsComplete, progress.ObjectsVerified, progress.Counts.GetFailed(),
+				progress.Partner, progress.IsComplete, progress.IsMarkerWithheld,
+				progress.ObjectsVerified, progress.Counts.GetFailed(),
 			})
 		}
 	}

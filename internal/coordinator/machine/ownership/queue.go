@@ -42,24 +42,20 @@ func findRelation(outer, inner target) relation {
 		innerRange = selection.Directories{prefix} // The records in a subdirectory reserve all of it.
 	}
 	switch {
+	case prefix != "" && isPartOfCopy(outer, inner): // The marker of outer covers it, whichever keys outer selects.
+		return relationOrdered
 	case !outerRange.Overlaps(innerRange):
 		return relationDisjoint
-	case !isWholeRoot || prefix != "" && copiesSameKeys(outer, inner, prefix):
+	case !isWholeRoot:
 		return relationOrdered
 	}
 	return relationExclusive
 }
 
-// copiesSameKeys reports whether inner, which has prefix in outer, is the copy of a subdirectory that outer selects too.
-func copiesSameKeys(outer, inner target, prefix string) bool {
-	if !(mapping{outer.spec.Source.GetUrl(), outer.location.Url}).containsCopy(
-		inner.spec.Source.GetUrl(),
-		inner.location.Url,
-	) {
-		return false
-	}
-	matcher, err := selection.Compile(outer.spec.Selection)
-	return err == nil && matcher.IsIncluded(prefix, true)
+// isPartOfCopy reports whether inner copies a subdirectory of the source of outer to the same subdirectory.
+func isPartOfCopy(outer, inner target) bool {
+	outerMapping := mapping{outer.spec.Source.GetUrl(), outer.location.Url}
+	return outerMapping.containsCopy(inner.spec.Source.GetUrl(), inner.location.Url)
 }
 
 // A Wait is the position of one job among those with which it shares keys. They run in submit order, so it needs no

@@ -81,7 +81,8 @@ func (p *Pass) RestoreCounts(view *hopcopyv1.Job) {
 		}
 		totals.Written = destination.GetWritten()
 		totals.Omissions = cmp.Or(destination.GetOmissions(), totals.Omissions)
-		if destination.GetIsComplete() {
+		totals.IsMarkerWithheld = destination.GetIsMarkerWithheld()
+		if destination.IsCompletedByJob() {
 			p.record.CompletedMask |= 1 << index
 		}
 	}

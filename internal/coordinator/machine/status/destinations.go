@@ -38,7 +38,9 @@ func (j *Job) listDestinationProgress(pass *wire.PassProgress) []*hopcopyv1.Dest
 		}
 		progress.Region = j.Record.Job.Spec.Destinations[index].Region
 		progress.Partner = j.Record.Job.Spec.Destinations[index].Partner
-		progress.IsComplete = isComplete(j.Record, index, totals)
+		if isComplete(j.Record, index, totals) {
+			progress.IsComplete, progress.IsMarkerWithheld = !totals.IsMarkerWithheld, totals.IsMarkerWithheld
+		}
 		progress.Separation = formatSeparation(j.Record.Separation, index)
 		destinations = append(destinations, progress)
 	}

@@ -1,0 +1,6 @@
+package hopcopyv1
+
+// IsCompletedByJob reports whether the job has completed the destination, with or without the root's marker.
+func (p *DestinationProgress) IsCompletedByJob() bool {
+	return p.GetIsComplete() || p.GetIsMarkerWithheld()
+}

@@ -1,0 +1,42 @@
+package destination
+
+import (
+	"context"
+
+	"github.com/hopcopy/hopcopy/internal/base/pipeline"
+	"github.com/hopcopy/hopcopy/internal/store"
+)
+
+// checkLateRequests returns store.ErrOutage while an unanswered request of a job into this root, or into one above or
+// below it, can change an object of the destination.
+func (f *finisher) checkLateRequests(ctx context.Context) error {
+	target, err := f.config.GetStore() // The fence of f.target hides the store's optional interfaces.
+	checker, isChecker := target.(store.LateRequestChecker)
+	if !isChecker || f.task.GetCheckOnly() {
+		return err
+	}
+	checkRoots := func(roots []otherRoot) error {
+		return pipeline.RunEach(ctx, pipeline.StreamSlice(roots), lookupConcurrency, f.checkOtherLateRequests)
+	}
+	var nested []otherRoot
+	err = pipeline.RunTogether(
+		func() error { return checker.CheckLateRequests(ctx, "") },
+		func() error { return checkRoots(f.listEnclosingRoots()) },
+		func() (err error) {
+			nested, err = f.readNestedRoots(ctx)
+			return err
+		})
+	if err != nil {
+		return err
+	}
+	return checkRoots(nested)
+}
+
+func (f *finisher) checkOtherLateRequests(ctx context.Context, root otherRoot) error {
+	return f.useOtherRoot(ctx, root, func(opened store.Store) error {
+		if checker, isChecker := opened.(store.LateRequestChecker); isChecker {
+			return checker.CheckLateRequests(ctx, root.addedPrefix)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,105 @@
+package destination
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/hopcopy/hopcopy/internal/base/concurrent"
+	"github.com/hopcopy/hopcopy/internal/base/pipeline"
+	"github.com/hopcopy/hopcopy/internal/job/decision"
+	"github.com/hopcopy/hopcopy/internal/job/manifest"
+	"github.com/hopcopy/hopcopy/internal/job/receipt"
+	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/wire"
+)
+
+// The marker of an otherRoot covers objects that this job may change, so the job suspends it until its own completion.
+
+// A markerSuspender holds the markers that a gateway has still to suspend in one pass.
+type markerSuspender struct {
+	mutex concurrent.IOMutex
+	pass  uint32
+	// pendingNames holds the files of the nested roots. It is nil until the enclosing roots' markers are suspended.
+	pendingNames map[string]bool
+}
+
+// useSuspension only warns if root has a marker that the job may not change.
+func (d *Destination) useSuspension(
+	ctx context.Context, root otherRoot, use func(receipt.Suspension, context.Context) error,
+) error {
+	sourceID := d.computeSourceID(root)
+	if sourceID == "" {
+		return nil
+	}
+	return d.useOtherRoot(ctx, root, func(opened store.Store) error {
+		suspension := receipt.Suspension{
+			Root: opened, SourceID: sourceID,
+			HolderID: formatShortHash(fmt.Sprintf("%q %q %q", root.addedPrefix, root.removedPrefix, d.policy.Directories)),
+		}
+		err := use(suspension, ctx)
+		if err != nil && !errors.Is(err, store.ErrOutage) && d.config.Warn != nil {
+			if marker, _ := suspension.FindMarker(ctx); marker != nil {
+				d.config.Warn(fmt.Sprintf("the completion marker of %q does not follow this job's changes: %v", root.url, err))
+			}
+		}
+		return err
+	})
+}
+
+// suspendOtherMarkers precedes each change of key.
+func (d *Destination) suspendOtherMarkers(ctx context.Context, pass *wire.Pass, key string) error {
+	s := &d.markerSuspender
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.pendingNames == nil || s.pass != pass.GetNumber() {
+		writer, err := d.writers.prepareWrite(ctx)
+		if err != nil {
+			return err
+		}
+		for _, root := range d.listEnclosingRoots() {
+			if err := d.useSuspension(ctx, root, receipt.Suspension.SuspendMarker); err != nil {
+				return err
+			}
+		}
+		if s.pendingNames, err = d.listNestedRoots(ctx, writer.owner); err != nil {
+			return err
+		}
+		s.pass = pass.GetNumber()
+	}
+	if len(s.pendingNames) == 0 {
+		return nil
+	}
+	for prefix := range manifest.IterateParents(key) {
+		if name := d.locateNestedRoot(prefix); s.pendingNames[name] {
+			if err := d.useSuspension(ctx, d.describeNestedRoot(prefix), receipt.Suspension.SuspendMarker); err != nil {
+				return err
+			}
+			delete(s.pendingNames, name)
+		}
+	}
+	return nil
+}
+
+// suspendForRemovals is suspendOtherMarkers for each of entries that is deleted or withdrawn.
+func (d *Destination) suspendForRemovals(ctx context.Context, pass *wire.Pass, entries []manifest.Entry) (err error) {
+	for i := 0; i < len(entries) && err == nil; i++ {
+		if action := entries[i].Decisions[0].Action; action == decision.Delete || action == decision.Withdraw {
+			err = d.suspendOtherMarkers(ctx, pass, entries[i].Key)
+		}
+	}
+	return err
+}
+
+// restoreOtherMarkers follows the job's completion, and precedes the deletion of its working files.
+func (f *finisher) restoreOtherMarkers(ctx context.Context) error {
+	nested, err := f.readNestedRoots(ctx)
+	if err != nil {
+		return err
+	}
+	roots := append(f.listEnclosingRoots(), nested...)
+	return pipeline.RunEach(ctx, pipeline.StreamSlice(roots), lookupConcurrency,
+		func(ctx context.Context, root otherRoot) error {
+			return f.useSuspension(ctx, root, receipt.Suspension.RestoreMarker)
+		})
+}
