@@ -20,7 +20,7 @@ Each `bug-NUMBER-*.md` file has one bug's symptom, cause and fix, and is not lis
 | Listing and comparison | [incremental-comparison](incremental-comparison.md), [parallel-listing](parallel-listing.md), [sharded-listing](sharded-listing.md), [listing-order](listing-order.md), [listing-cost](listing-cost.md), [listing-cpu](listing-cpu.md), [scale](scale.md) |
 | What happens to each key | [one-decision-per-key](one-decision-per-key.md), [existing-objects](existing-objects.md), [selection](selection.md), [removed-objects](removed-objects.md), [copies-without-receipts](copies-without-receipts.md), [swapped-locations](swapped-locations.md), [overwrite-intents](overwrite-intents.md), [restores](restores.md) |
 | Completion, receipts and reports | [meaning-of-done](meaning-of-done.md), [fencing-token](fencing-token.md), [duplicate-writes](duplicate-writes.md), [sharded-check](sharded-check.md), [verify-as-a-job](verify-as-a-job.md), [nested-verification](nested-verification.md), [receipt-order](receipt-order.md), [receipt-history](receipt-history.md), [attributes-in-receipts](attributes-in-receipts.md), [delivery-record](delivery-record.md), [senders-record](senders-record.md), [one-count](one-count.md), [status-page](status-page.md) |
-| Deliveries to partners | [watch](watch.md), [delivery-file](delivery-file.md), [complete-only](complete-only.md), [subtree-sentinels](subtree-sentinels.md), [lost-sentinel-receipt](lost-sentinel-receipt.md), [shifted-filters](shifted-filters.md), [filter-of-another-root](filter-of-another-root.md), [withdrawn-keys](withdrawn-keys.md) |
+| Deliveries to partners | [watch](watch.md), [delivery-file](delivery-file.md), [complete-only](complete-only.md), [subtree-sentinels](subtree-sentinels.md), [lost-sentinel-receipt](lost-sentinel-receipt.md), [shifted-filters](shifted-filters.md), [filter-of-another-root](filter-of-another-root.md), [withdrawn-keys](withdrawn-keys.md), [recipient-records](recipient-records.md) |
 | Buckets: correctness and access | [bucket-stores](bucket-stores.md), [store-checks](store-checks.md), [conditional-bucket-writes](conditional-bucket-writes.md), [unanswered-writes](unanswered-writes.md), [bucket-limits-and-attributes](bucket-limits-and-attributes.md), [partner-buckets](partner-buckets.md), [delegated-credentials](delegated-credentials.md), [local-bucket-path](local-bucket-path.md) |
 | Buckets: speed and cost | [bucket-requests](bucket-requests.md), [bucket-throttle-baseline](bucket-throttle-baseline.md), [uneven-key-ranges](uneven-key-ranges.md), [hedged-requests](hedged-requests.md), [request-sequence](request-sequence.md), [fixed-costs](fixed-costs.md), [streamed-parts](streamed-parts.md), [billed-writes](billed-writes.md), [bucket-cpu](bucket-cpu.md), [s3-request-templates](s3-request-templates.md), [azure-block-checksum](azure-block-checksum.md) |
 | Directories | [durable-commit](durable-commit.md), [small-objects](small-objects.md), [large-objects](large-objects.md), [conditional-rename](conditional-rename.md), [directory-delivery-claims](directory-delivery-claims.md), [directory-integrity](directory-integrity.md), [directory-modes](directory-modes.md), [copy-permissions](copy-permissions.md), [name-folding](name-folding.md), [tmpfs-sources](tmpfs-sources.md) |

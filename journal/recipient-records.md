@@ -30,7 +30,8 @@ at each doubling keeps the last admitted entry of each location, so the size fol
 | Check of a widened filter, which visits all filters | 22 ms (158 ms when it visited all recipients instead) |
 | Building the index | 1.0 to 1.3 s |
 
-A new leader also decodes every batch, which it did not before. Repeated deliveries, as a watch's, are dropped before their filters are hashed.
+A new leader also decodes the batches. For 50,000 jobs of a watch that took 0.34 s with 2 partners, and 3.9 s with 32. So a batch with many repeated deliveries now stores the first and
+the last of them separately, which takes 0.02 s and 0.15 s. Released batches are decoded whole until they are rewritten, which is after 30 days or at their expiry.
 
 ## A watch's whole file
 

@@ -474,9 +474,11 @@ type FinishedBatch struct {
 	MonthlyCommitments map[string]int64 `protobuf:"bytes,10,rep,name=monthly_commitments,json=monthlyCommitments,proto3" json:"monthly_commitments,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	MonthlySpend       map[string]int64 `protobuf:"bytes,11,rep,name=monthly_spend,json=monthlySpend,proto3" json:"monthly_spend,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The sum of the jobs' pool_bytes in each billing period.
-	TierUsages    []*TierUsage `protobuf:"bytes,12,rep,name=tier_usages,json=tierUsages,proto3" json:"tier_usages,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TierUsages []*TierUsage `protobuf:"bytes,12,rep,name=tier_usages,json=tierUsages,proto3" json:"tier_usages,omitempty"`
+	// Like summaries, with only those that bind later jobs to a filter or a withdrawal. Absent if most of them do.
+	RecipientSummaries []byte `protobuf:"bytes,610,opt,name=recipient_summaries,json=recipientSummaries,proto3" json:"recipient_summaries,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *FinishedBatch) Reset() {
@@ -589,6 +591,13 @@ func (x *FinishedBatch) GetMonthlySpend() map[string]int64 {
 func (x *FinishedBatch) GetTierUsages() []*TierUsage {
 	if x != nil {
 		return x.TierUsages
+	}
+	return nil
+}
+
+func (x *FinishedBatch) GetRecipientSummaries() []byte {
+	if x != nil {
+		return x.RecipientSummaries
 	}
 	return nil
 }
@@ -3208,7 +3217,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"\acontrol\x18\a \x01(\v2\x19.hopcopy.v1.ControlRecordH\x00R\acontrol\x121\n" +
 	"\x05batch\x18\b \x01(\v2\x19.hopcopy.v1.FinishedBatchH\x00R\x05batch\x127\n" +
 	"\adetails\x18\t \x01(\v2\x1b.hopcopy.v1.FinishedDetailsH\x00R\adetailsB\x06\n" +
-	"\x04kind\"\xe4\x05\n" +
+	"\x04kind\"\x96\x06\n" +
 	"\rFinishedBatch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1c\n" +
 	"\tsummaries\x18\x02 \x01(\fR\tsummaries\x12\x1b\n" +
@@ -3224,7 +3233,8 @@ const file_wire_state_proto_rawDesc = "" +
 	" \x03(\v21.hopcopy.v1.FinishedBatch.MonthlyCommitmentsEntryR\x12monthlyCommitments\x12P\n" +
 	"\rmonthly_spend\x18\v \x03(\v2+.hopcopy.v1.FinishedBatch.MonthlySpendEntryR\fmonthlySpend\x126\n" +
 	"\vtier_usages\x18\f \x03(\v2\x15.hopcopy.v1.TierUsageR\n" +
-	"tierUsages\x1aE\n" +
+	"tierUsages\x120\n" +
+	"\x13recipient_summaries\x18\xe2\x04 \x01(\fR\x12recipientSummaries\x1aE\n" +
 	"\x17MonthlyCommitmentsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a?\n" +

@@ -11,7 +11,7 @@ import (
 
 // indexRecipients follows the restore of all jobs.
 func (c *cluster) indexRecipients() {
-	c.recipients = ownership.NewRecipients(c.finished.table.IterateSummaries, c.iterateRecords,
+	c.recipients = ownership.NewRecipients(c.finished.table.IterateRecipientSummaries, c.iterateRecords,
 		finished.SummaryRetention, c.clock.Now)
 	for _, j := range c.jobs {
 		j.needsWithdrawalCheck, j.isWithdrawalAnnounced = true, ownership.IsAdmitted(j.record)

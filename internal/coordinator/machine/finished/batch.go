@@ -118,6 +118,9 @@ func ReplaceSummaries(previous *wire.FinishedBatch, summaries []*wire.JobRecord)
 			batch.KeyHashes = append(batch.KeyHashes, HashKey(key))
 		}
 	}
+	if needed := ownership.OmitRepetitions(summaries); 2*len(needed) <= len(summaries) {
+		batch.RecipientSummaries = compressJobs(&wire.FinishedJobs{Records: needed})
+	}
 	slices.Sort(batch.IdHashes)
 	slices.Sort(batch.KeyHashes)
 	batch.KeyHashes = slices.Clone(slices.Compact(batch.KeyHashes))
@@ -182,7 +185,11 @@ func DecompressJobs(compressed []byte) ([]*wire.JobRecord, error) {
 
 // ListSummaries returns new copies of the summaries of a batch from BuildBatch or ReplaceSummaries.
 func ListSummaries(batch *wire.FinishedBatch) []*wire.JobRecord {
-	summaries, err := DecompressJobs(batch.Summaries)
+	return decodeSummaries(batch, batch.Summaries)
+}
+
+func decodeSummaries(batch *wire.FinishedBatch, compressed []byte) []*wire.JobRecord {
+	summaries, err := DecompressJobs(compressed)
 	if err != nil {
 		panic(fmt.Sprintf("decode finished batch %d: %v", batch.Number, err))
 	}

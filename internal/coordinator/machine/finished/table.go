@@ -135,10 +135,14 @@ func (t Table) ListPredecessors(spec *hopcopyv1.JobSpec) (predecessors []*wire.J
 	return predecessors
 }
 
-// IterateSummaries yields the summary of each job.
-func (t Table) IterateSummaries(yield func(*wire.JobRecord) bool) {
+// IterateRecipientSummaries yields at least the summaries on which ownership.NewRecipients depends.
+func (t Table) IterateRecipientSummaries(yield func(*wire.JobRecord) bool) {
 	for _, batch := range t {
-		for _, summary := range ListSummaries(batch) {
+		compressed := batch.RecipientSummaries
+		if len(compressed) == 0 {
+			compressed = batch.Summaries
+		}
+		for _, summary := range decodeSummaries(batch, compressed) {
 			if !yield(summary) {
 				return
 			}

@@ -180,7 +180,15 @@ func NewRecipients(
 		retention: retention, getTime: getTime, deliveries: map[scope][]*delivery{},
 		liveJobs: map[string]*deliveryJob{}, filters: map[selection.FilterKey]*selection.FilterSummary{},
 	}
-	all := r.describeFinishedJobs(summaries)
+	var all []*delivery
+	for _, known := range findRepetitions(summaries) {
+		d := r.describeDestination(known.last, known.index)
+		d.firstTime = known.first.Job.SubmitTime.AsTime()
+		all = append(all, d)
+	}
+	for id := range r.liveJobs {
+		r.ReleaseJob(id)
+	}
 	for record := range records {
 		all = append(all, r.describeJob(record)...)
 	}
@@ -190,51 +198,6 @@ func NewRecipients(
 	}
 	r.compactedCount = r.entryCount
 	return r
-}
-
-// describeFinishedJobs returns only the last of the deliveries that differ in nothing but their rules, as a watch's do.
-func (r *Recipients) describeFinishedJobs(summaries iter.Seq[*wire.JobRecord]) (deliveries []*delivery) {
-	type target struct {
-		sourceURL, region, url, endpoint, partner string
-		deletesExcluded, resendsWithdrawn         bool
-	}
-	type repetition struct {
-		last                *wire.JobRecord
-		index               int
-		firstTime, lastTime time.Time
-	}
-	var repetitions []*repetition
-	repetitionsByTarget := map[target]*repetition{}
-	for summary := range summaries {
-		spec, submitTime := summary.Job.Spec, summary.Job.SubmitTime.AsTime()
-		if spec.GetDryRun() || !IsAdmitted(summary) {
-			continue
-		}
-		for index, destination := range spec.GetDestinations() {
-			t := target{
-				spec.GetSource().GetUrl(), destination.GetDeclaredRegion(), destination.Url, destination.Endpoint,
-				destination.Partner, spec.GetSelection().GetDeleteExcluded(), destination.ResendsWithdrawn,
-			}
-			switch known := repetitionsByTarget[t]; {
-			case known == nil:
-				repetitionsByTarget[t] = &repetition{summary, index, submitTime, submitTime}
-				repetitions = append(repetitions, repetitionsByTarget[t])
-			case submitTime.After(known.lastTime):
-				known.last, known.index, known.lastTime = summary, index, submitTime
-			case submitTime.Before(known.firstTime):
-				known.firstTime = submitTime
-			}
-		}
-	}
-	for _, known := range repetitions {
-		d := r.describeDestination(known.last, known.index)
-		d.firstTime = known.firstTime
-		deliveries = append(deliveries, d)
-	}
-	for id := range r.liveJobs {
-		r.ReleaseJob(id)
-	}
-	return deliveries
 }
 
 // AddJob indexes the newest job. Its deliveries count until record shows that it has ended before its admission.
