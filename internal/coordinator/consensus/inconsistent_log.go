@@ -45,6 +45,9 @@ func (m *Member) renameInconsistentLogs() error {
 		if damage == nil {
 			damage = checkSnapshotCoverage(directory, appliedIndex, log.snapshot.GetIndex())
 		}
+		if damage == nil && len(m.config.Peers) == 0 && log.state.GetCommit() == 0 {
+			damage = errors.New("the first start ended before the log had a member")
+		}
 		if damage == nil && appliedIndex <= log.getPosition().index {
 			continue
 		}

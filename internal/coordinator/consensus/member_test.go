@@ -355,6 +355,25 @@ func TestSoleMemberKeepsCommitsAcrossKill(t *testing.T) {
 	group.incrementOnLeader(0)
 }
 
+func TestSoleMemberLeadsAfterACrashDuringItsFirstStart(t *testing.T) {
+	group := startGroup(t, 1, childConfig{Bootstrap: true})
+	group.incrementOnLeader(0)
+	group.killMembers(0)
+	memberDirectory := filepath.Join(group.getDirectory(0), "log-sole", "member")
+	logDirectory := filepath.Join(memberDirectory, "wal")
+	log, err := wal.OpenForRead(zap.NewNop(), logDirectory, &walpb.Snapshot{})
+	require.NoError(t, err)
+	metadata, _, _, err := log.ReadAll()
+	require.NoError(t, errors.Join(err, os.RemoveAll(memberDirectory), os.Mkdir(memberDirectory, 0o700)))
+	log, err = wal.Create(zap.NewNop(), logDirectory, metadata)
+	require.NoError(t, err)
+	require.NoError(t, log.Close())
+
+	group.lastCount = 0
+	group.startMembers(0)
+	group.incrementOnLeader(0)
+}
+
 func TestEmptyGroupDoesNotBootstrapImplicitly(t *testing.T) {
 	startGroup(t, 3, childConfig{}).requireNoCommit(0, 1, 2)
 }
