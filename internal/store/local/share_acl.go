@@ -61,7 +61,7 @@ func readCommonShareBits(readACL aclReader) fs.FileMode {
 		decode = decodeSMBACL
 		acl, err = readACL.readAll(smbACLName)
 	}
-	if isACLUnsupported(err) || hasErrno(err, errNoAttribute) || err == nil && len(acl) == 0 {
+	if lacksShareACL(acl, err) {
 		return 0o7
 	}
 	entries, decodeErr := decode(acl)
@@ -80,11 +80,21 @@ func readCommonShareBits(readACL aclReader) fs.FileMode {
 	return granted&^denied | 0o2
 }
 
+func lacksShareACL(acl []byte, err error) bool {
+	return isACLUnsupported(err) || hasErrno(err, errNoAttribute) || err == nil && len(acl) == 0
+}
+
 // hasNamedReader reports whether the NFSv4 ACL of a file that this process has created lets another user or group read
-// it, as an inherited entry does whatever the file's mode is.
+// it, as an inherited entry does whatever the file's mode is. It is true after an error.
 func hasNamedReader(readACL aclReader) bool {
-	acl, _ := readACL.readAll(nfsACLName) // Most file systems have none.
-	entries, _ := decodeNFSACL(acl)
+	acl, err := readACL.readAll(nfsACLName)
+	if lacksShareACL(acl, err) {
+		return false
+	}
+	entries, decodeErr := decodeNFSACL(acl)
+	if err != nil || decodeErr != nil {
+		return true
+	}
 	// Some servers name the owner and the group by their IDs.
 	modePrincipals := []string{nfsOwner, nfsGroup, strconv.Itoa(unix.Geteuid()), strconv.Itoa(unix.Getegid())}
 	return slices.ContainsFunc(entries, func(entry shareACE) bool {

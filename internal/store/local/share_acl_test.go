@@ -78,6 +78,7 @@ func TestInheritedNFSEntryExposesFiles(t *testing.T) {
 	modeEntries := []shareACE{{aceAllow, 0, aceRead, nfsOwner}, {aceAllow, 0, aceRead, nfsGroup}}
 	require.False(t, hasNamedReader(newShareACLReader("", nil)))
 	require.False(t, hasNamedReader(newShareACLReader(nfsACLName, encodeNFSACL(modeEntries...))))
+	require.True(t, hasNamedReader(func(string, []byte) (int, error) { return -1, unix.EIO }))
 	inherited := slices.Concat(modeEntries, []shareACE{{aceAllow, 0, aceRead, "staff@example.org"}})
 	require.True(t, hasNamedReader(newShareACLReader(nfsACLName, encodeNFSACL(inherited...))))
 }
