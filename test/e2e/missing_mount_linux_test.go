@@ -175,6 +175,10 @@ func TestDeletionKeepsTheCopiesOfEachReleaseUntilTheMountsAreConfirmed(t *testin
 		f.truncateLargeFiles()
 		f.removeMatches(f.source, "directory/unchanged")
 		warnings := strings.Join(f.deleteAndListWarnings(), "\n")
+		if f.commit == "6294ea30" { // Its jobs record their mounts.
+			require.NoFileExists(t, filepath.Join(f.destinations[0], "directory/unchanged"))
+			return
+		}
 		f.requireCopiesExist("directory/unchanged")
 		f.deleteAndListWarnings("--confirm-mounts")
 		if f.commit == "c4617ce" { // Its receipts name no source, so no job deletes their copies.
