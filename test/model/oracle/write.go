@@ -50,8 +50,12 @@ func (t *target) isPermittedLateWrite(write Write) bool {
 		return t.job.isUnfenced(t.root) || !t.job.DeliversOnce && !t.isSentinel() ||
 			write.IsPlainS3Write && t.copy.hasJobDeletion
 	}
+	// A job into the same root knows of a deletion, and avoids its ETag. A fence may restore that ETag.
+	copied := t.copy.object
+	isTagAvoidable := write.Object == nil && copied.writtenRoot == t.root && !copied.isLate && !copied.isRewritten
 	// No fence can revoke these requests, so no job completes while one could change its copy.
-	isIrrevocable := t.job.isUnfenced(t.root) || t.copy.object.IsArchived || write.HasReusedTag
+	isIrrevocable := t.job.isUnfenced(t.root) || copied.IsArchived && !write.HasReusedTag ||
+		write.HasReusedTag && !isTagAvoidable
 	return isIrrevocable && !t.isCompletedSinceRequest()
 }
 
