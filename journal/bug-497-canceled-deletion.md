@@ -6,6 +6,7 @@
 - **Fix.** The cleanup, or the later job that does it, looks up each marked key. An absent copy is recorded as deleted. The mark of a present one is removed, so its earlier receipt holds again. Until then the report gives the cause "its deletion has begun", and the counts stay inexact. See [the rule](unresolved-changes.md).
 - **Rejected.** Clearing only the flag: the report would then name a refusal as the cause.
 - **Cost.** One read for each key of the interrupted segments. `history` keeps `unconfirmed_deletion` for them.
+- **Wrong guess.** The counts at first stayed inexact for a marked sentinel too, which no cleanup resolves. Seed 630151 showed that; its row keeps the cause.
 - **Tests.** `TestCleanupRecordsTheOutcomeOfEachInterruptedDeletion`, `TestUnconfirmedDeletionHasACause`, `copy-outlasts-a-canceled-withdrawal.history`.
 
 ## Bug 630, open: a copy that is taken between the interruption and the cleanup

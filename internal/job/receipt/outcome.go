@@ -99,7 +99,8 @@ func countSelectedFiles(
 	counts := &hopcopyv1.ObjectCounts{}
 	err := pipeline.Map(names, checkConcurrency, func(ctx context.Context, name string) (*hopcopyv1.ObjectCounts, error) {
 		receipts, err := readFile(ctx, destination, name, Decode)
-		if slices.ContainsFunc(receipts, func(r Receipt) bool { return r.HasUnconfirmedDeletion() }) {
+		if path.Ext(path.Dir(name)) == string(RunRetired) && // No cleanup resolves the withdrawal of a sentinel.
+			slices.ContainsFunc(receipts, func(r Receipt) bool { return r.HasUnconfirmedDeletion() }) {
 			return nil, fmt.Errorf("%s has an unconfirmed deletion", name)
 		}
 		if (run{directory: path.Dir(name)}).isRetirement() {
