@@ -49,6 +49,8 @@ const (
 	ErrorClass_ERROR_CLASS_OBJECTS_DELETED ErrorClass = 20
 	// The key has an object that the write may not replace; inspect it, and decide again.
 	ErrorClass_ERROR_CLASS_CONFLICT ErrorClass = 21
+	// A transient error has ended a streamed part; send it again. If that keeps failing, it is an outage.
+	ErrorClass_ERROR_CLASS_TRANSIENT ErrorClass = 55
 )
 
 // Enum value maps for ErrorClass.
@@ -64,6 +66,7 @@ var (
 		7:  "ERROR_CLASS_OUTAGE",
 		20: "ERROR_CLASS_OBJECTS_DELETED",
 		21: "ERROR_CLASS_CONFLICT",
+		55: "ERROR_CLASS_TRANSIENT",
 	}
 	ErrorClass_value = map[string]int32{
 		"ERROR_CLASS_UNAVAILABLE":     0,
@@ -76,6 +79,7 @@ var (
 		"ERROR_CLASS_OUTAGE":          7,
 		"ERROR_CLASS_OBJECTS_DELETED": 20,
 		"ERROR_CLASS_CONFLICT":        21,
+		"ERROR_CLASS_TRANSIENT":       55,
 	}
 )
 
@@ -1521,7 +1525,7 @@ const file_wire_destination_proto_rawDesc = "" +
 	"\verror_class\x18\x01 \x01(\x0e2\x16.hopcopy.v1.ErrorClassR\n" +
 	"errorClass\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\"\n" +
-	"\ris_name_taken\x18\x03 \x01(\bR\visNameTaken*\x9a\x02\n" +
+	"\ris_name_taken\x18\x03 \x01(\bR\visNameTaken*\xb5\x02\n" +
 	"\n" +
 	"ErrorClass\x12\x1b\n" +
 	"\x17ERROR_CLASS_UNAVAILABLE\x10\x00\x12\x16\n" +
@@ -1533,7 +1537,8 @@ const file_wire_destination_proto_rawDesc = "" +
 	"\x17ERROR_CLASS_INTERRUPTED\x10\x06\x12\x16\n" +
 	"\x12ERROR_CLASS_OUTAGE\x10\a\x12\x1f\n" +
 	"\x1bERROR_CLASS_OBJECTS_DELETED\x10\x14\x12\x18\n" +
-	"\x14ERROR_CLASS_CONFLICT\x10\x15B*Z(github.com/hopcopy/hopcopy/internal/wireb\x06proto3"
+	"\x14ERROR_CLASS_CONFLICT\x10\x15\x12\x19\n" +
+	"\x15ERROR_CLASS_TRANSIENT\x107B*Z(github.com/hopcopy/hopcopy/internal/wireb\x06proto3"
 
 var (
 	file_wire_destination_proto_rawDescOnce sync.Once

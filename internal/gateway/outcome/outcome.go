@@ -27,6 +27,7 @@ const (
 	Interrupted    = wire.ErrorClass_ERROR_CLASS_INTERRUPTED
 	ObjectsDeleted = wire.ErrorClass_ERROR_CLASS_OBJECTS_DELETED
 	Conflict       = wire.ErrorClass_ERROR_CLASS_CONFLICT
+	Transient      = wire.ErrorClass_ERROR_CLASS_TRANSIENT
 )
 
 type classifiedError struct {
@@ -112,7 +113,7 @@ func BuildResult(err error) *wire.TaskResult {
 	case Incomplete, StateLost, ObjectsDeleted:
 		result.HasDeletedObjects = class == ObjectsDeleted
 		result.Outcome = wire.TaskOutcome_TASK_OUTCOME_STATE_LOST
-	case Outage:
+	case Outage, Transient:
 		result.Outcome = wire.TaskOutcome_TASK_OUTCOME_STORE_OUTAGE
 	case Fatal:
 		_, result.HasInvalidInput = errors.AsType[selection.MistakeError](err)

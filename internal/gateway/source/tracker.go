@@ -50,7 +50,8 @@ type tracker struct {
 	sourceErrors map[int]error
 	// conflictCounts is keyed by entry index and destination index.
 	conflictCounts map[[2]int]int
-	// retryCause is the last error that left an entry pending, and hasRejection means that one was no conflict.
+	// retryCause is the last error that left an entry pending, and hasRejection means that one was neither a conflict nor
+	// transient.
 	retryCause   error
 	hasRejection bool
 	// oldestKeys holds, by destination index, the key that a destination verified first.
@@ -204,6 +205,8 @@ func (t *tracker) recordError(entryIndex int, mask uint32, err error) {
 				t.failEntry(entryIndex, 1<<index, fmt.Errorf("%w: %w", err, errKeepsChanging))
 			}
 		}
+	case outcome.Transient:
+		t.retryCause = err
 	case outcome.Rejected, outcome.Incomplete:
 		t.retryCause, t.hasRejection = err, true
 	default:
