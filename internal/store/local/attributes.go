@@ -50,7 +50,7 @@ func (s *Store) probeAttributes(probePath string) (attributeSetter, error) {
 	if err := probe.readStatus(&status); err != nil {
 		return setter, err
 	}
-	isProbeExposed := hasNamedReader(newPathACLReader(s.resolvePath(probePath)))
+	isProbeExposed := hasNamedReader(newPathACLReader(probePath))
 	if status.Mode&0o7777 != probeMode {
 		s.ignoresModes.Store(true)
 		isProbeExposed = isProbeExposed || fs.FileMode(status.Mode)&readBits != 0

@@ -89,3 +89,9 @@ func TestPrivateObjectIsNotStagedWhereEveryFileIsReadable(t *testing.T) {
 		}
 	}
 }
+
+func TestOrdinaryFileSystemExposesNoFiles(t *testing.T) {
+	s := openTestStore(t)
+	require.NoError(t, os.Chmod(s.root, 0o755))
+	require.False(t, storetest.OpenWriter(t, s, "gateway").(*Writer).attributes.exposesFiles)
+}
