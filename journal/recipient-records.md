@@ -47,7 +47,7 @@ Refusing only the partner that gains keys would not do: the other's job would pa
 
 A restricted destination gains a whole filter, an include rule or the lack of an exclude rule that another destination gives up in the same job. Edits of other rules do not hide that.
 I first tried the distance between sets of rules on paper; it refused a partner that only caught up with another. If the job lacks the other recipient, nothing shows that it keeps its filter,
-so adopting that filter is refused too. That is stricter than before. A confirmation counts only if it did not move along with a filter.
+so adopting that filter is refused too. That is stricter than before. A confirmation counts only if it did not move along with a filter. My first version took a change from `+ **` to no filter for giving up a share; the model test found that.
 
 Filters that share no rule with either earlier one cannot be told from two edits. Refusing those would refuse every weekly list of samples.
 

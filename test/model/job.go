@@ -262,6 +262,9 @@ func (j *jobRun) resumeJob(paused *hopcopyv1.Job) {
 	_, err := cluster.CallJobAPI(j.ctx, w.cluster, (*coordinator.Coordinator).ResumeJob,
 		&hopcopyv1.ResumeJobRequest{Id: j.id, MaxCostNanodollars: &maxCost, RequestId: rand.Text()})
 	w.logger.Info("command", "verb", "resume", "error", err)
+	if w.hasWithdrawal && err != nil && strings.Contains(err.Error(), "precedes a withdrawal, and must be canceled") {
+		j.stopJob(history.VerbCancel)
+	}
 }
 
 // mayPause reports whether the job may meet a long outage, or a second loss at its destinations.

@@ -28,6 +28,7 @@ type FilterSummary struct {
 
 // A FilterKey is equal for the summaries of equal rules.
 type FilterKey struct {
+	id                FilterID
 	digest            checksum.Digest
 	confirmationCount int
 }
@@ -37,6 +38,9 @@ func SummarizeFilter(rules []*hopcopyv1.FilterRule) *FilterSummary {
 	s := &FilterSummary{id: computeFilterID(rules)}
 	for len(rules) > 0 && rules[0].GetExclude() && rules[0].GetGlob() == confirmationGlob {
 		s.confirmationCount, rules = s.confirmationCount+1, rules[1:]
+	}
+	if computeFilterID(rules) == allKeysFilterID {
+		rules = nil
 	}
 	s.digest = checksum.HashObject(appendRules(nil, rules))
 	includesOtherKeys := true
@@ -60,16 +64,13 @@ func SummarizeFilter(rules []*hopcopyv1.FilterRule) *FilterSummary {
 	return s
 }
 
-// GetID returns the ID of the rules.
-func (s *FilterSummary) GetID() FilterID { return s.id }
-
 // GetKey returns a key under which equal summaries can be shared.
-func (s *FilterSummary) GetKey() FilterKey { return FilterKey{s.digest, s.confirmationCount} }
+func (s *FilterSummary) GetKey() FilterKey { return FilterKey{s.id, s.digest, s.confirmationCount} }
 
 // IsRestricted reports whether the rules may exclude a key.
 func (s *FilterSummary) IsRestricted() bool { return s.id != noFilterID && s.id != allKeysFilterID }
 
-// HasSameRules ignores the confirmations.
+// HasSameRules ignores the confirmations, and equates "+ **" with no rule.
 func (s *FilterSummary) HasSameRules(other *FilterSummary) bool { return s.digest == other.digest }
 
 // countSharedRules ignores the catch-all rules, which most filters share.

@@ -161,7 +161,7 @@ func (r *Recipients) hasAdoptedFilter(c *recipient, list recipientList) bool {
 		isRelated := areNamed || other.sourceURL == c.sourceURL || other.mapping.sourceURL == c.mapping.sourceURL
 		// The removal of a destination from a command line shifts even the filter "+ **" to the next one.
 		isShifted := cmp.Or(c.location.Partner, other.location.Partner) == "" && other.job == c.previous.job &&
-			c.filter.HasSameRules(other.filter)
+			c.filter.GetKey() == other.filter.GetKey()
 		if isRelated && (isShifted || c.change.AdoptsFilter(other.filter)) && !c.change.IsConfirmed(other.filter) &&
 			!list.hasRecipient(other) && (c.origin != scopeChildren || other.getSiblingScope() != siblingScope) {
 			return true

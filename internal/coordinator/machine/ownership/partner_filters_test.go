@@ -155,7 +155,8 @@ func TestRulesThatMoveBetweenDestinationsNeedAConfirmation(t *testing.T) {
 		"from=latest :a/new:-y,** :b/new:-x,**":           shiftedText,
 		"from=latest :a/new:-x,** :b/new:-y,**":           "",
 	})
-	requireVerdicts(t, ":A:** :B:x", map[string]string{":B:**": shiftedText, ":A:** :B:**": ""})
+	requireVerdicts(t, ":A:** :B:x", map[string]string{":B:**": shiftedText, ":A:** :B:**": "", ":A: :B:**": ""})
+	requireVerdicts(t, ":A: :B:x", map[string]string{":B:**": "", ":A:** :B:**": ""})
 	requireVerdicts(t, "a:A:-/.hopcopy/,y b:B:y", map[string]string{"a:A:y": ""})
 	requireVerdicts(t, "a:A:x b:B:-/.hopcopy/,**", map[string]string{"a:A:-/.hopcopy/,** b:B:x": movedText})
 }
