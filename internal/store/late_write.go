@@ -34,7 +34,7 @@ type MetadataReplacer interface {
 // LateRequestChecker is implemented by a Store whose fence may fail to revoke a request.
 type LateRequestChecker interface {
 	// CheckLateRequests returns ErrOutage while an unanswered request can still replace or delete an object whose key
-	// starts with prefix. It may change the object's version to prevent that.
+	// starts with prefix. It returns ErrChanged once it has prevented that by changing the object's version.
 	CheckLateRequests(ctx context.Context, prefix string) error
 }
 

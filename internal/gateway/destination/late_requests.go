@@ -2,8 +2,10 @@ package destination
 
 import (
 	"context"
+	"errors"
 
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
+	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
@@ -20,7 +22,7 @@ func (f *finisher) checkLateRequests(ctx context.Context) error {
 	}
 	var nested []otherRoot
 	err = pipeline.RunTogether(
-		func() error { return checker.CheckLateRequests(ctx, "") },
+		func() error { return classifyRewrite(checker.CheckLateRequests(ctx, "")) },
 		func() error { return checkRoots(f.listEnclosingRoots()) },
 		func() (err error) {
 			nested, err = f.readNestedRoots(ctx)
@@ -33,10 +35,23 @@ func (f *finisher) checkLateRequests(ctx context.Context) error {
 }
 
 func (f *finisher) checkOtherLateRequests(ctx context.Context, root otherRoot) error {
-	return f.useOtherRoot(ctx, root, func(opened store.Store) error {
+	var checkErr error
+	err := f.useOtherRoot(ctx, root, func(opened store.Store) error {
 		if checker, isChecker := opened.(store.LateRequestChecker); isChecker {
-			return checker.CheckLateRequests(ctx, root.addedPrefix)
+			checkErr = checker.CheckLateRequests(ctx, root.addedPrefix)
 		}
-		return nil
+		return checkErr
 	})
+	if errors.Is(checkErr, store.ErrChanged) {
+		return classifyRewrite(checkErr)
+	}
+	return err
+}
+
+// classifyRewrite asks for another pass, which gives a rewritten object a receipt of its new version.
+func classifyRewrite(err error) error {
+	if errors.Is(err, store.ErrChanged) {
+		return outcome.WithClass(outcome.StateLost, err)
+	}
+	return err
 }

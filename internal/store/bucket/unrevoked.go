@@ -10,6 +10,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -78,25 +79,41 @@ func (r *writerRegistry) CheckLateRequests(ctx context.Context, prefix string) e
 	if err != nil {
 		return err
 	}
-	return VisitConcurrently(ctx, slices.Collect(maps.Values(requestsByKey)), r.revokeLateRequests)
+	var rewrittenKey atomic.Pointer[string]
+	err = VisitConcurrently(ctx, slices.Collect(maps.Values(requestsByKey)),
+		func(ctx context.Context, requests *lateRequests) error {
+			isRewritten, err := r.revokeLateRequests(ctx, requests)
+			if isRewritten {
+				rewrittenKey.Store(&requests.key)
+			}
+			return err
+		})
+	if key := rewrittenKey.Load(); key != nil {
+		return fmt.Errorf("%q was rewritten to revoke a request that got no reply: %w", *key, store.ErrChanged)
+	}
+	return err
 }
 
 // revokeLateRequests rewrites an object that has a recorded version, as after an S3 ETag has returned. It leaves a key
 // with several recorded versions alone, because the rewrite could give it another of them.
-func (r *writerRegistry) revokeLateRequests(ctx context.Context, requests *lateRequests) error {
+func (r *writerRegistry) revokeLateRequests(ctx context.Context, requests *lateRequests) (isRewritten bool, _ error) {
 	object, err := r.root.client.StatObject(ctx, r.root.prefix+requests.key)
 	expiry, isRecorded := requests.expiryByVersion[object.Version]
 	if err != nil || !isRecorded {
-		return ignoreNotFound(err)
+		return false, ignoreNotFound(err)
 	}
 	if len(requests.expiryByVersion) == 1 && r.root.conventions.HasContentTags {
 		version, err := r.root.client.ChangeVersion(r.withRecordName(ctx, requests.recordName), object)
 		if err == nil && version != object.Version || errors.Is(err, store.ErrNotFound) {
-			return nil
+			return err == nil, nil
 		} else if errors.Is(err, store.ErrOutage) || ctx.Err() != nil {
-			return cmp.Or(err, ctx.Err())
+			return false, cmp.Or(err, ctx.Err())
 		}
 	}
-	return fmt.Errorf("%w: a request that got no reply could replace or delete %q until %s, and no rewrite revokes it",
-		store.ErrOutage, requests.key, expiry.UTC().Format(time.RFC3339))
+	return false, fmt.Errorf(
+		"%w: a request that got no reply could replace or delete %q until %s, and no rewrite revokes it",
+		store.ErrOutage,
+		requests.key,
+		expiry.UTC().Format(time.RFC3339),
+	)
 }
