@@ -16,8 +16,13 @@ import (
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// maxUncommittedSegmentCount bounds how far a listing runs ahead of the leader, and so the size of a report.
-const maxUncommittedSegmentCount = 4096
+const (
+	// maxUncommittedSegmentCount bounds how far a listing runs ahead of the leader.
+	maxUncommittedSegmentCount = 4096
+	// maxUncommittedBatchBytes is half of the largest report that a coordinator accepts.
+	maxUncommittedBatchBytes = 8 << 20
+	segmentSlotBytes         = maxUncommittedBatchBytes / maxUncommittedSegmentCount
+)
 
 // A taskTable holds the running tasks, and the results and list batches that the leader has not committed.
 type taskTable struct {
@@ -39,6 +44,7 @@ type taskTable struct {
 // A queuedBatch holds its segment slots and the money for its report until it is committed.
 type queuedBatch struct {
 	*wire.ListBatch
+	slotCount    int64
 	releaseMoney func()
 }
 
@@ -67,23 +73,24 @@ func (t *taskTable) addTask(taskID uint64, transfer *source.Transfer) {
 
 // addBatch queues a list batch. It blocks while too many are uncommitted, and until the grant pays for its report.
 func (t *taskTable) addBatch(ctx context.Context, taskID uint64, batch *wire.ListBatch) error {
+	slotCount := countSegmentSlots(batch)
 	// Nothing waits for segments before the listing ends, so heartbeats carry them unless they accumulate.
-	if !t.segmentSlots.TryAcquire(countSegmentSlots(batch)) {
+	if !t.segmentSlots.TryAcquire(slotCount) {
 		t.requestReport()
-		if err := t.segmentSlots.Acquire(ctx, countSegmentSlots(batch)); err != nil {
+		if err := t.segmentSlots.Acquire(ctx, slotCount); err != nil {
 			return err
 		}
 	}
 	releaseMoney, err := t.meter.ReserveForControl(ctx, units.Bytes(proto.Size(batch)))
 	if err != nil {
-		t.segmentSlots.Release(countSegmentSlots(batch))
+		t.segmentSlots.Release(slotCount)
 		return err
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.batchCount++
 	batch.TaskId, batch.Sequence = taskID, t.batchCount
-	t.batches = append(t.batches, queuedBatch{batch, releaseMoney})
+	t.batches = append(t.batches, queuedBatch{batch, slotCount, releaseMoney})
 	if batch.Split != nil {
 		t.requestReport()
 	}
@@ -96,12 +103,10 @@ func (t *taskTable) getSplitLimit(taskID uint64) int {
 	return int(t.splitLimits[taskID])
 }
 
-// countSegmentSlots also weighs the match counters of large filters, so that all uncommitted batches fit one report.
+// countSegmentSlots also weighs the encoded size of batch, so that all uncommitted batches fit one report.
 func countSegmentSlots(batch *wire.ListBatch) int64 {
-	const maxUncommittedCounterCount = 1 << 20
-	counterCount := int64(len(batch.GetCheckpoint().GetSelectionCounts()))
-	counterSlots := counterCount * maxUncommittedSegmentCount / maxUncommittedCounterCount
-	return min(max(int64(len(batch.GetSegments())), counterSlots), maxUncommittedSegmentCount)
+	sizeSlotCount := proto.Size(batch)/segmentSlotBytes + 1
+	return int64(min(max(len(batch.GetSegments()), sizeSlotCount), maxUncommittedSegmentCount))
 }
 
 func (t *taskTable) recordResult(taskID uint64, result *wire.TaskResult) {
@@ -129,7 +134,7 @@ func (t *taskTable) applyDirective(directive *wire.Directive) {
 		isCommitted := batch.GetSequence() <= directive.GetCommittedBatchSequence() ||
 			slices.Contains(directive.GetSettledTaskIds(), batch.GetTaskId())
 		if isCommitted {
-			t.segmentSlots.Release(countSegmentSlots(batch.ListBatch))
+			t.segmentSlots.Release(batch.slotCount)
 			batch.releaseMoney()
 		}
 		return isCommitted

@@ -17,7 +17,8 @@ func (o Output) countEntries(summary *wire.Segment) {
 	for destinationIndex := range o.Entries[0].Decisions {
 		summary.Unchanged = append(summary.Unchanged, &wire.Volume{})
 		summary.Counts = append(summary.Counts, &hopcopyv1.ObjectCounts{})
-		if !o.PublishLast {
+		// The ranges of an object share one list batch, and its completion has the same key.
+		if !o.PublishLast && o.Entries[0].Role != RoleRange {
 			summary.SampleKeys = append(summary.SampleKeys, []byte(o.selectSampleKey(destinationIndex)))
 		}
 	}
