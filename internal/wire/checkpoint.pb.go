@@ -43,6 +43,7 @@ type ListCheckpoint struct {
 	// The largest ListInventoryResponse.newest_run_start of all destinations.
 	NewestRunStart int64 `protobuf:"varint,6,opt,name=newest_run_start,json=newestRunStart,proto3" json:"newest_run_start,omitempty"`
 	// The counters of the job's and then each destination's selection.MatchCounter over the keys up to last_key.
+	// An element -N stands for N zeros.
 	SelectionCounts []int64 `protobuf:"varint,7,rep,packed,name=selection_counts,json=selectionCounts,proto3" json:"selection_counts,omitempty"`
 	// The sentinels whose directories extend beyond last_key, in the format of a manifest segment.
 	// If they are too many, it is a marker, and the directories have them instead.

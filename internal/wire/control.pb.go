@@ -2795,8 +2795,11 @@ type SegmentTask struct {
 	IsBackground bool `protobuf:"varint,120,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	// If positive, the rate at which this background task sends small objects.
 	ObjectsPerSecond float64 `protobuf:"fixed64,121,opt,name=objects_per_second,json=objectsPerSecond,proto3" json:"objects_per_second,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If not zero, only a task of a lost commit can have started the segment, and did so before this time of the leader.
+	// inspect_first then applies only if the sender's record shows such a task.
+	LostCommitsUnixNanos int64 `protobuf:"varint,122,opt,name=lost_commits_unix_nanos,json=lostCommitsUnixNanos,proto3" json:"lost_commits_unix_nanos,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SegmentTask) Reset() {
@@ -2930,6 +2933,13 @@ func (x *SegmentTask) GetIsBackground() bool {
 func (x *SegmentTask) GetObjectsPerSecond() float64 {
 	if x != nil {
 		return x.ObjectsPerSecond
+	}
+	return 0
+}
+
+func (x *SegmentTask) GetLostCommitsUnixNanos() int64 {
+	if x != nil {
+		return x.LostCommitsUnixNanos
 	}
 	return 0
 }
@@ -4433,7 +4443,7 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x06reused\x18Z \x01(\v2\x12.hopcopy.v1.VolumeR\x06reused\x12*\n" +
 	"\x06hashed\x18[ \x01(\v2\x12.hopcopy.v1.VolumeR\x06hashed\x12%\n" +
 	"\x0ecompared_bytes\x18\\ \x01(\x03R\rcomparedBytes\x12(\n" +
-	"\x05parts\x18] \x03(\v2\x12.hopcopy.v1.DemandR\x05parts\"\x84\x05\n" +
+	"\x05parts\x18] \x03(\v2\x12.hopcopy.v1.DemandR\x05parts\"\xbb\x05\n" +
 	"\vSegmentTask\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12#\n" +
@@ -4451,7 +4461,8 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x0ereuses_content\x18Z \x01(\bR\rreusesContent\x12&\n" +
 	"\x0fmay_send_reused\x18[ \x01(\bR\rmaySendReused\x12#\n" +
 	"\ris_background\x18x \x01(\bR\fisBackground\x12,\n" +
-	"\x12objects_per_second\x18y \x01(\x01R\x10objectsPerSecondB\x12\n" +
+	"\x12objects_per_second\x18y \x01(\x01R\x10objectsPerSecond\x125\n" +
+	"\x17lost_commits_unix_nanos\x18z \x01(\x03R\x14lostCommitsUnixNanosB\x12\n" +
 	"\x10_following_bytes\"\xb0\x04\n" +
 	"\n" +
 	"FinishTask\x12+\n" +

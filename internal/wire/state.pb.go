@@ -716,6 +716,8 @@ type JobRecord struct {
 	IsAdmitted bool `protobuf:"varint,9,opt,name=is_admitted,json=isAdmitted,proto3" json:"is_admitted,omitempty"`
 	// Segments from this index on may have been started without a record of it.
 	InspectFromIndex uint64 `protobuf:"varint,10,opt,name=inspect_from_index,json=inspectFromIndex,proto3" json:"inspect_from_index,omitempty"`
+	// If not zero, only lost commits are the reason for inspect_from_index. It is as in SegmentTask.
+	LostCommitsUnixNanos int64 `protobuf:"varint,765,opt,name=lost_commits_unix_nanos,json=lostCommitsUnixNanos,proto3" json:"lost_commits_unix_nanos,omitempty"`
 	// What was lost, so that this pass cannot end the job.
 	StateLoss string `protobuf:"bytes,11,opt,name=state_loss,json=stateLoss,proto3" json:"state_loss,omitempty"`
 	// Passes started because of state_loss since the job was submitted or resumed.
@@ -906,6 +908,13 @@ func (x *JobRecord) GetIsAdmitted() bool {
 func (x *JobRecord) GetInspectFromIndex() uint64 {
 	if x != nil {
 		return x.InspectFromIndex
+	}
+	return 0
+}
+
+func (x *JobRecord) GetLostCommitsUnixNanos() int64 {
+	if x != nil {
+		return x.LostCommitsUnixNanos
 	}
 	return 0
 }
@@ -3244,7 +3253,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x0fFinishedDetails\x12\x1a\n" +
 	"\bstatuses\x18\x01 \x01(\fR\bstatuses\"?\n" +
 	"\fFinishedJobs\x12/\n" +
-	"\arecords\x18\x01 \x03(\v2\x15.hopcopy.v1.JobRecordR\arecords\"\x99\x11\n" +
+	"\arecords\x18\x01 \x03(\v2\x15.hopcopy.v1.JobRecordR\arecords\"\xd1\x11\n" +
 	"\tJobRecord\x12!\n" +
 	"\x03job\x18\x01 \x01(\v2\x0f.hopcopy.v1.JobR\x03job\x12*\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x14.hopcopy.v1.JobPhaseR\x05phase\x12.\n" +
@@ -3265,7 +3274,8 @@ const file_wire_state_proto_rawDesc = "" +
 	"\vis_admitted\x18\t \x01(\bR\n" +
 	"isAdmitted\x12,\n" +
 	"\x12inspect_from_index\x18\n" +
-	" \x01(\x04R\x10inspectFromIndex\x12\x1d\n" +
+	" \x01(\x04R\x10inspectFromIndex\x126\n" +
+	"\x17lost_commits_unix_nanos\x18\xfd\x05 \x01(\x03R\x14lostCommitsUnixNanos\x12\x1d\n" +
 	"\n" +
 	"state_loss\x18\v \x01(\tR\tstateLoss\x12.\n" +
 	"\x13repeated_pass_count\x18\f \x01(\rR\x11repeatedPassCount\x12#\n" +

@@ -119,7 +119,7 @@ func newJob(c *cluster, record *wire.JobRecord) *job {
 	j.pass = passes.New(record, j.progress, j.dispatcher, j.markRecordChanged)
 	j.finisher = passes.NewFinisher(j.pass, j.checkpoint, c.clock, &j.timers)
 	j.rollback = rollback.NewDetector(j.fleet, j.ledger, j.checkpoint, func() {
-		j.pass.InspectUnrecordedSegments(c.config.Profile)
+		j.pass.InspectUnrecordedSegments(c.config.Profile, c.clock.Now())
 	})
 	j.controller = newController(j, replan.Prices{})
 	return j

@@ -57,7 +57,6 @@ func (m *absentMerger) appendExcluded(ctx context.Context, key string, records [
 
 // selectedDirectories finds the directories of the source that have a key for one destination.
 type selectedDirectories struct {
-	matcher *selection.Matcher
 	// isSelected caches the directories of the last key.
 	isSelected map[string]bool
 }
@@ -73,16 +72,13 @@ func (m *absentMerger) countSelectedDirectories(ctx context.Context, key string,
 		m.selectedDirectories = make([]selectedDirectories, len(m.Destinations))
 	}
 	cache := &m.selectedDirectories[index]
-	if cache.matcher == nil {
-		if cache.matcher, err = selection.CompileDestination(location); err != nil {
-			return 0, err
-		}
+	if cache.isSelected == nil {
 		cache.isSelected = map[string]bool{}
 	}
 	maps.DeleteFunc(cache.isSelected, func(prefix string, _ bool) bool { return !strings.HasPrefix(key, prefix) })
 	for prefix := range manifest.IterateParents(key) {
 		if _, isCached := cache.isSelected[prefix]; !isCached {
-			if cache.isSelected[prefix], err = m.hasSelectedKey(ctx, prefix, cache.matcher); err != nil {
+			if cache.isSelected[prefix], err = m.hasSelectedKey(ctx, prefix, m.destinationMatchers[index]); err != nil {
 				return 0, fmt.Errorf("list the source directory %q: %w", prefix, err)
 			}
 		}

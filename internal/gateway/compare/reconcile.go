@@ -30,6 +30,8 @@ type Reconciler struct {
 	hasher *hasher
 	work   store.Metadata
 	job    *history.Job
+	// sendersRecord is Config.SendersRecord in a listing. A transfer has none, because it must see its job's latest files.
+	sendersRecord *history.Index
 	// earlierJobs may miss the files of the running job.
 	earlierJobs  *history.Index
 	destinations []Destination

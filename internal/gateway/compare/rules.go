@@ -24,28 +24,50 @@ type ruleSet struct {
 
 const allDestinations = -1
 
-// compileRules sets ruleSets, in the order of a checkpoint's counts.
-func (c *Config) compileRules() error {
-	c.ruleSets = nil
-	sourceURL := c.spec.GetSource().GetUrl()
-	if selection.IsPartial(c.selection) || c.ChecksumList != nil || c.hasSentinelGlobs() {
-		c.ruleSets = []ruleSet{{selection.NewMatchCounter(c.selection, new(c.matcher), sourceURL), allDestinations}}
+// Rules holds the compiled globs of a job. It is immutable, so list tasks share it.
+type Rules struct {
+	spec    *hopcopyv1.JobSpec
+	matcher *selection.Matcher
+	// destinationMatchers holds the own rules of each destination.
+	destinationMatchers []*selection.Matcher
+	// ruleSets have counted nothing. They are in the order of a checkpoint's counts.
+	ruleSets []ruleSet
+}
+
+// CompileRules returns an error for an invalid glob.
+func CompileRules(spec *hopcopyv1.JobSpec) (*Rules, error) {
+	selected, sourceURL := spec.GetSelection(), spec.GetSource().GetUrl()
+	matcher, err := selection.Compile(selected)
+	if err != nil {
+		return nil, err
 	}
-	for index, destination := range c.spec.GetDestinations() {
-		if len(destination.GetRules()) == 0 {
-			continue
-		}
+	r := &Rules{spec: spec, matcher: matcher}
+	if selection.IsPartial(selected) || selected.GetChecksumList() != nil || len(selected.GetPublishLast()) > 0 {
+		r.ruleSets = []ruleSet{{selection.NewMatchCounter(selected, matcher, sourceURL), allDestinations}}
+	}
+	for index, destination := range spec.GetDestinations() {
 		matcher, err := selection.CompileDestination(destination)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		own := &hopcopyv1.Selection{Rules: destination.GetRules(), WrittenSourcePath: c.selection.GetWrittenSourcePath()}
-		c.ruleSets = append(c.ruleSets, ruleSet{selection.NewMatchCounter(own, matcher, sourceURL), index})
+		r.destinationMatchers = append(r.destinationMatchers, matcher)
+		if len(destination.GetRules()) > 0 {
+			own := &hopcopyv1.Selection{Rules: destination.GetRules(), WrittenSourcePath: selected.GetWrittenSourcePath()}
+			r.ruleSets = append(r.ruleSets, ruleSet{selection.NewMatchCounter(own, matcher, sourceURL), index})
+		}
+	}
+	return r, nil
+}
+
+// createRuleSets gives the task its own counters, which start at those of Checkpoint.
+func (c *Config) createRuleSets(rules *Rules) {
+	c.ruleSets = nil
+	for _, shared := range rules.ruleSets {
+		c.ruleSets = append(c.ruleSets, ruleSet{shared.CloneEmpty(), shared.destinationIndex})
 	}
 	if c.Checkpoint.GetSegmentCount() > 0 {
 		selection.AddCounts(c.listCounters(), c.Checkpoint.GetSelectionCounts())
 	}
-	return nil
 }
 
 func (c *Config) listCounters() (counters []*selection.MatchCounter) {

@@ -16,6 +16,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/gateway/split"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
+	"github.com/hopcopy/hopcopy/internal/job/history"
 	"github.com/hopcopy/hopcopy/internal/job/identity"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
@@ -61,6 +62,8 @@ type Config struct {
 	OtherWork *wire.Volume
 	// PreviousPasses is nil in the first pass.
 	PreviousPasses *shard.PreviousPasses
+	// SendersRecord, if set, is shared by the list tasks of the pass, during which the job writes no object.
+	SendersRecord *history.Index
 	// Emit receives the batches in order, without a task ID, after their segments are durable. It may block.
 	Emit func(*wire.ListBatch) error
 
@@ -108,6 +111,8 @@ type Config struct {
 	options   decision.Options
 	spec      *hopcopyv1.JobSpec
 	ruleSets  []ruleSet
+	// destinationMatchers is as in Rules.
+	destinationMatchers []*selection.Matcher
 	// Run sets the other fields. knownMounts is nil unless the source is a directory.
 	// warnedTopics has a key for each call of warnOnce.
 	warnedTopics *sync.Map
@@ -121,14 +126,11 @@ type Config struct {
 	knownMounts  *knownMounts
 }
 
-// ApplySelection sets the lists, the rules and PublishLast from a job's selection. It requires Checkpoint.
-func (c *Config) ApplySelection(spec *hopcopyv1.JobSpec) error {
+// ApplyRules sets the lists, the rules and PublishLast from a job's selection. It requires Checkpoint.
+func (c *Config) ApplyRules(rules *Rules) {
+	spec, matcher := rules.spec, rules.matcher
 	selected := spec.GetSelection()
-	matcher, err := selection.Compile(selected)
-	if err != nil {
-		return err
-	}
-	c.matcher = *matcher
+	c.matcher, c.destinationMatchers = *matcher, rules.destinationMatchers
 	c.selection = selected
 	c.spec = spec
 	c.FileList = selected.GetFileList()
@@ -143,7 +145,7 @@ func (c *Config) ApplySelection(spec *hopcopyv1.JobSpec) error {
 	if seconds := selected.GetMinAgeSeconds(); seconds > 0 {
 		c.DeferAfter = time.Now().Add(-time.Duration(seconds * float64(time.Second)))
 	}
-	return c.compileRules()
+	c.createRuleSets(rules)
 }
 
 // Run lists the shard from the checkpoint on, compares it with the destinations and writes the segments. It returns the
@@ -180,6 +182,7 @@ func Run(ctx context.Context, config Config) (final *wire.ListCheckpoint, err er
 	}
 	reconciler := NewReconciler(config.spec, config.Source, config.Work, config.Destinations, config.Layout,
 		config.HashMemory)
+	reconciler.sendersRecord = config.SendersRecord
 	reconciler.options.SkipsArchived = config.options.SkipsArchived
 	matched := config.refuseLinksIntoDestinations(config.matchInventories(batches))
 	ranges := pipeline.Map(matched, config.scaleWindow(maxPendingRangeCount),

@@ -1,6 +1,7 @@
 package compare
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -46,8 +47,7 @@ func (r *Reconciler) applySendersRecord(ctx context.Context, entries []manifest.
 		}
 		return openMasks[i] == 0
 	}
-	// An index that outlived the call would miss the files that the job writes later.
-	if err := history.NewIndex(r.work, r.job.SourceID).RunLookup(ctx, lookup); err != nil {
+	if err := cmp.Or(r.sendersRecord, history.NewIndex(r.work, r.job.SourceID)).RunLookup(ctx, lookup); err != nil {
 		return err
 	}
 	_, err := r.decideAgain(ctx, entries, recordedMasks, request, current, recorded...)

@@ -36,6 +36,8 @@ const (
 	// the gateway's buffer, and a task on a bucket has up to 90 MiB of live heap. All tasks must fit in the buffer with
 	// room for garbage, or the collector runs continuously. See journal/sharded-listing.md.
 	listTaskMemory = 32 * units.MiB
+	// listTaskMemoryPerRule is added for a task's match counters and their copy in a checkpoint.
+	listTaskMemoryPerRule = 32
 )
 
 // computeListTaskLimit returns wire.Report.list_task_limit.
@@ -46,7 +48,12 @@ func (s *Source) computeListTaskLimit() int {
 	}) {
 		count = runtime.GOMAXPROCS(0) * bucketListTasksPerCore
 	}
-	return max(min(count, int(s.config.MemoryLimit/listTaskMemory), maxListTaskCount), minListTaskCount)
+	ruleCount := len(s.config.Assignment.GetSpec().GetSelection().GetRules())
+	for _, destination := range s.config.Assignment.GetSpec().GetDestinations() {
+		ruleCount += len(destination.GetRules())
+	}
+	taskMemory := listTaskMemory + units.Bytes(ruleCount*listTaskMemoryPerRule)
+	return max(min(count, int(s.config.MemoryLimit/taskMemory), maxListTaskCount), minListTaskCount)
 }
 
 // A ListingOwner connects a list task to the leader.
@@ -266,9 +273,12 @@ func (s *Source) buildListingConfig(stores *stores, pass *wire.Pass, task *wire.
 		task.GetRestorePlan(), task.GetUnlistedMask())
 	config.PrefixProber, _ = source.(store.PrefixProber)
 	config.KeyHider, _ = source.(store.KeyHider)
-	if err := config.ApplySelection(s.config.Assignment.GetSpec()); err != nil {
+	config.SendersRecord = s.getRecordIndex(&s.listingRecord, stores, int64(pass.GetNumber()))
+	rules, err := s.getRules()
+	if err != nil {
 		return config, outcome.WithClass(outcome.Fatal, err)
 	}
+	config.ApplyRules(rules)
 	config.FindOrigins = s.buildOriginStage(stores, task.GetReuseTerms(), &config)
 	return config, nil
 }

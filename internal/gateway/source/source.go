@@ -85,6 +85,10 @@ type Source struct {
 	transcodedBytes         atomic.Int64
 	loadingBytes            atomic.Int64
 	topologyEpoch           atomic.Uint64
+	// The generation of listingRecord is the pass, and that of lostCommitsRecord the time in wire.SegmentTask.
+	listingRecord, lostCommitsRecord recordIndexCache
+	// getRules compiles the job's filters once for all list tasks.
+	getRules func() (*compare.Rules, error)
 }
 
 type stores struct {
@@ -105,6 +109,7 @@ func New(config Config) *Source {
 		streams:    newStreamPool(),
 		backlog:    newBacklog(layout.ChunkBytes, config.RequestReport),
 	}
+	s.getRules = concurrent.CacheResult(func() (*compare.Rules, error) { return compare.CompileRules(spec) })
 	s.getStores = concurrent.CacheSuccess(s.openStores)
 	if !spec.GetDisableCompression() {
 		s.compressor = chunk.NewCompressor()

@@ -38,6 +38,8 @@ type Transfer struct {
 	receipts *receiptBuilder
 	recorder *recorder
 	sender   *chunkSender
+	// mayHaveStarted is the result of checkEarlierStart.
+	mayHaveStarted bool
 	// stopDispatch ends the transfer with an error once its open operations are done.
 	stopDispatch context.CancelCauseFunc
 }
@@ -83,7 +85,8 @@ func (t *Transfer) Run(ctx, dispatchCtx context.Context) (result *wire.TaskResul
 	if err := confirmAbsences(dispatchCtx, t.stores.source, segment.Entries); err != nil {
 		return nil, err
 	}
-	if err := context.Cause(dispatchCtx); err != nil {
+	t.mayHaveStarted, err = t.checkEarlierStart(dispatchCtx, segment.Entries)
+	if err := cmp.Or(context.Cause(dispatchCtx), err); err != nil {
 		return nil, err
 	}
 	t.initializeParts(segment, ctx.Done())
@@ -225,7 +228,7 @@ func (t *Transfer) readSegment(ctx context.Context) (segment manifest.Segment, e
 func (t *Transfer) inspectDestinations(ctx context.Context, isRetry bool) (staged compare.StagedParts, err error) {
 	startTime := time.Now()
 	// Staged parts outlive a pass, and a listing does not look for them.
-	if isRetry || t.task.GetInspectFirst() || t.stage.PublishLast && slices.ContainsFunc(t.tracker.entries, mayBeKept) ||
+	if isRetry || t.mayHaveStarted || t.stage.PublishLast && slices.ContainsFunc(t.tracker.entries, mayBeKept) ||
 		t.token.GetPass().GetNumber() > 1 && slices.ContainsFunc(t.tracker.entries, t.needsParts) {
 		staged, err = t.reconcileEntries(ctx)
 	}

@@ -23,6 +23,8 @@ const (
 	// maxCachedListingCount covers the subtrees of the concurrent lookups of a listing or a report, whose keys ascend.
 	maxCachedListingCount = 256
 	filesPerBlock         = 128
+	// maxProbedFileCount bounds the reads of MayHaveChanged. Names do not tell apart the files below a long prefix.
+	maxProbedFileCount = 16
 )
 
 // An Index finds keys in the files of the jobs from one source. It lists a part of the record on first use, so it may
@@ -41,7 +43,10 @@ type Index struct {
 // A listing holds the files below one directory of the record, in the order of their lower bounds.
 type listing struct {
 	directory string
-	load      func() ([]fileBlock, error)
+
+	mutex    concurrent.IOMutex
+	blocks   []fileBlock
+	isLoaded bool
 }
 
 // A fileBlock lets a lookup skip consecutive files.
@@ -59,14 +64,24 @@ func NewIndex(work store.Metadata, sourceID receipt.SourceID) *Index {
 // NewIndexOfAllSources is NewIndex for the jobs from any source.
 func NewIndexOfAllSources(work store.Metadata) *Index { return &Index{work: work, hasAllSources: true} }
 
-// getListing returns the cached listing of directory. A new one makes its requests with ctx.
-func (x *Index) getListing(ctx context.Context, directory string) *listing {
+// loadBlocks lists directory unless that is cached. It caches no error, which may be that of one caller's ctx.
+func (x *Index) loadBlocks(ctx context.Context, directory string) (_ []fileBlock, err error) {
+	l := x.getListing(directory)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.isLoaded {
+		if l.blocks, err = x.listBlocks(ctx, directory); err != nil {
+			return nil, err
+		}
+		l.isLoaded = true
+	}
+	return l.blocks, nil
+}
+
+func (x *Index) getListing(directory string) *listing {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	found := &listing{
-		directory,
-		concurrent.CacheResult(func() ([]fileBlock, error) { return x.listBlocks(ctx, directory) }),
-	}
+	found := &listing{directory: directory}
 	if index := slices.IndexFunc(x.listings, func(l *listing) bool { return l.directory == directory }); index >= 0 {
 		found = x.listings[index]
 		x.listings = slices.Delete(x.listings, index, index+1)
@@ -115,7 +130,7 @@ func (x *Index) findFiles(ctx context.Context, lookup Lookup) (files []storedFil
 	directories := listSubtrees(lookup.Keys)
 	blocks := make([][]fileBlock, len(directories))
 	err := pipeline.VisitIndexes(ctx, len(directories), requestConcurrency, func(_ context.Context, i int) (err error) {
-		blocks[i], err = x.getListing(ctx, directories[i]).load()
+		blocks[i], err = x.loadBlocks(ctx, directories[i])
 		return err
 	})
 	for _, listed := range blocks {
@@ -188,8 +203,7 @@ func (x *Index) RunLookup(ctx context.Context, lookup Lookup) error {
 	}
 	isResolved := make([]bool, len(keys))
 	for _, stored := range files {
-		start := sort.SearchStrings(keys, stored.lowerBound)
-		end := sort.Search(len(keys), func(i int) bool { return stored.endsBefore(keys[i]) })
+		start, end := stored.findKeyRange(keys)
 		if start >= end || !slices.Contains(isResolved[start:end], false) {
 			continue
 		}
@@ -209,4 +223,39 @@ func (x *Index) RunLookup(ctx context.Context, lookup Lookup) error {
 		}
 	}
 	return nil
+}
+
+// findKeyRange returns the indexes of the keys, which ascend, that the file may have.
+func (n *fileName) findKeyRange(keys []string) (start, end int) {
+	return sort.SearchStrings(keys, n.lowerBound), sort.Search(len(keys), func(i int) bool { return n.endsBefore(keys[i]) })
+}
+
+// MayHaveChanged returns false only if the job with jobID has recorded neither an intent nor an outcome for any of keys,
+// which ascend.
+func (x *Index) MayHaveChanged(ctx context.Context, jobID string, keys []string) (bool, error) {
+	if len(keys) == 0 {
+		return false, nil
+	}
+	files, err := x.findFiles(ctx, Lookup{Keys: keys, IsSelected: func(id string, _ time.Time) bool { return id == jobID }})
+	files = slices.DeleteFunc(files, func(stored storedFile) bool {
+		start, end := stored.findKeyRange(keys)
+		return start >= end
+	})
+	if err != nil || len(files) > maxProbedFileCount {
+		return true, err
+	}
+	for _, stored := range files {
+		f, err := stored.readFile(ctx)
+		if errors.Is(err, recordfile.ErrCorrupt) || errors.Is(err, store.ErrNotFound) {
+			return true, nil
+		} else if err != nil {
+			return true, err
+		}
+		for i := range f.entries {
+			if _, isFound := slices.BinarySearch(keys, f.entries[i].Key); isFound {
+				return true, nil
+			}
+		}
+	}
+	return false, nil
 }

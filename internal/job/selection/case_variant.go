@@ -12,15 +12,16 @@ import (
 // Classes stay case-sensitive, so that a user can state that the case is intended.
 type caseVariant struct {
 	ruleIndex int
-	folded    glob
+	folded    *glob
 	// Once either of these is set, the listing does not evaluate folded.
 	hasRuleApplied atomic.Bool
 	spelling       atomic.Pointer[string]
 }
 
 func newCaseVariant(r rule, ruleIndex int) *caseVariant {
-	r.Regexp = regexp.MustCompile(`(?i)` + r.String())
-	return &caseVariant{ruleIndex: ruleIndex, folded: r.glob}
+	folded := r.glob
+	folded.Regexp = regexp.MustCompile(`(?i)` + r.String())
+	return &caseVariant{ruleIndex: ruleIndex, folded: &folded}
 }
 
 // isFirstVariant reports whether key increments the counter of v. ruleIndex and isIncluded are the result of applyRules.

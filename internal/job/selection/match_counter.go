@@ -80,6 +80,22 @@ func NewMatchCounter(selection *hopcopyv1.Selection, matcher *Matcher, sourceURL
 	return t
 }
 
+// CloneEmpty returns a counter that has counted nothing, and shares the compiled globs of t.
+func (t *MatchCounter) CloneEmpty() *MatchCounter {
+	clone := &MatchCounter{
+		selection: t.selection, matcher: t.matcher, prefixedGlobs: t.prefixedGlobs, joinedGlobs: t.joinedGlobs,
+		checkIndexes: t.checkIndexes, counts: make([]int64, len(t.counts)),
+	}
+	for _, d := range t.directoryIncludes {
+		clone.directoryIncludes = append(clone.directoryIncludes,
+			&directoryInclude{ruleIndex: d.ruleIndex, descendants: d.descendants, requiredText: d.requiredText})
+	}
+	for _, v := range t.caseVariants {
+		clone.caseVariants = append(clone.caseVariants, &caseVariant{ruleIndex: v.ruleIndex, folded: v.folded})
+	}
+	return clone
+}
+
 func (t *MatchCounter) getFirstPublishLastCounter() int {
 	return firstRuleCounter + len(t.matcher.rules)
 }
@@ -107,6 +123,7 @@ func AddCounts(counters []*MatchCounter, counts []int64) {
 	for _, counter := range counters {
 		expectedLength += len(counter.counts)
 	}
+	counts = expandZeros(counts, expectedLength)
 	isPartial := len(counts) != expectedLength
 	for _, counter := range counters {
 		counter.mutex.Lock()
@@ -181,17 +198,17 @@ func (t *MatchCounter) AddVerdict(key string, verdict Verdict, isListed bool) {
 }
 
 // CountThrough returns the counters over the keys up to the selected key lastKey. The keys of successive calls ascend.
-// For "", it returns those over all keys.
+// For "", it returns those over all keys. The result is encoded by compressZeros.
 func (t *MatchCounter) CountThrough(lastKey string) []int64 {
 	if lastKey == "" {
-		return t.sumCounts()
+		return compressZeros(t.sumCounts())
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for ; len(t.pending) > 0 && t.pending[0].key <= lastKey; t.pending = t.pending[1:] {
 		t.counts[t.pending[0].counterIndex] += t.pending[0].count
 	}
-	return slices.Clone(t.counts)
+	return compressZeros(t.counts)
 }
 
 // BuildReport follows the last AddVerdict. It returns an error if the selection cannot be what the user intended.

@@ -180,7 +180,9 @@ func (a segmentAssigner) assignPacedSegment() (isAssigned bool) {
 
 func (a segmentAssigner) assignSegment(g *fleet.Gateway, index uint64, mask uint32, isBackground bool) *wire.Task {
 	segmentTask, followingBytes := a.Queue.AssignSegment(index, mask&^a.Queue.FindWithheldMask(index))
-	segmentTask.InspectFirst = segmentTask.InspectFirst || index >= a.record.InspectFromIndex
+	if !segmentTask.InspectFirst && index >= a.record.InspectFromIndex {
+		segmentTask.InspectFirst, segmentTask.LostCommitsUnixNanos = true, a.record.LostCommitsUnixNanos
+	}
 	segmentTask.IsBackground = isBackground
 	if followingBytes < a.TailBytes {
 		sourceCount := a.fleet.CountByRegion((*fleet.Gateway).IsServing)[g.Region]

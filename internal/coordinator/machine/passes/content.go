@@ -3,6 +3,7 @@ package passes
 import (
 	"cmp"
 	"math"
+	"time"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/dispatch"
@@ -51,8 +52,11 @@ func (p *Pass) ComputeMinDominantBytes() (size units.Bytes) {
 }
 
 // InspectUnrecordedSegments makes gateways inspect the destinations for each segment that lost commits may have
-// assigned.
-func (p *Pass) InspectUnrecordedSegments(network *profile.Profile) {
+// assigned, and that the sender's record shows to be started.
+func (p *Pass) InspectUnrecordedSegments(network *profile.Profile, now time.Time) {
+	if p.record.InspectFromIndex == math.MaxUint64 || p.record.LostCommitsUnixNanos != 0 {
+		p.record.LostCommitsUnixNanos = now.UnixNano()
+	}
 	index, isFound := p.dispatcher.Queue.Ready.FindLowestNextIndex(unrecordedSegmentCount, p.ComputeMinDominantBytes())
 	if isFound {
 		p.record.InspectFromIndex = min(p.record.InspectFromIndex, index)

@@ -50,7 +50,7 @@ func (p *Pass) Restart(now time.Time) {
 	record.StateLoss = ""
 	record.FinishedMask = 0
 	record.CompletedMask = 0
-	record.InspectFromIndex = 0
+	record.InspectFromIndex, record.LostCommitsUnixNanos = 0, 0
 	record.Job.Failures = nil
 	p.progress.PayloadBytes = 0
 	p.progress.WireBytes = 0
