@@ -165,11 +165,23 @@ func buildAssignment(j *job, g *fleet.Gateway) *wire.Assignment {
 	assignment.WorkStoreUrl = j.cluster.config.WorkStoreURL
 	assignment.WorkStoreService = j.cluster.config.WorkStoreService
 	assignment.CheckStoreIdentity = j.cluster.config.ChecksStoreIdentity && !spec.DryRun
-	historyStart := j.cluster.clock.Now().Add(-finished.SummaryRetention)
+	assignment.ExternalEndedJobIds = j.cluster.config.Rental.Coordinator.ExternalEndedJobIDs
+	j.cluster.newOwnerRegistry().FillAssignment(j.record.Job, findHistoryStart(j), assignment)
+	return assignment
+}
+
+// findHistoryStart returns the time before which only a job that the cluster knows as unfinished has a valid claim.
+// A declared loss of the work store ends each job that the cluster has forgotten.
+func findHistoryStart(j *job) time.Time {
+	now := j.cluster.clock.Now()
+	historyStart := now.Add(-finished.SummaryRetention)
 	if otherEnd := j.cluster.finished.otherEnd; otherEnd.After(historyStart) {
 		historyStart = otherEnd.Add(time.Second)
 	}
-	assignment.ExternalEndedJobIds = j.cluster.config.Rental.Coordinator.ExternalEndedJobIDs
-	j.cluster.newOwnerRegistry().FillAssignment(j.record.Job, historyStart, assignment)
-	return assignment
+	// The clock that dated the loss may be ahead, and the claim of a job that starts after now must stay valid.
+	afterLoss := time.Unix(0, min(j.cluster.config.WorkStoreLossUnixNanos+int64(time.Second), now.UnixNano()))
+	if afterLoss.After(historyStart) {
+		return afterLoss
+	}
+	return historyStart
 }
