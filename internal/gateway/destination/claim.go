@@ -158,8 +158,13 @@ func (c *destinationLocker) openWriter(
 		}
 		if c.isOwn(owner) {
 			record.ClaimTime = owner.ClaimTime // It must precede all writes of the job.
+		} else if pass > 1 {
+			err = receipt.PreserveRecord(ctx, store.FenceMetadata(target, writer), c.config.JobID, pass)
 		}
-		if err = c.writeClaim(ctx, target, writer, owner, record); err == nil {
+		if err == nil {
+			err = c.writeClaim(ctx, target, writer, owner, record)
+		}
+		if err == nil {
 			return writer, &record, nil
 		}
 		if err = errors.Join(err, writer.Close()); !errors.Is(err, store.ErrExists) && !errors.Is(err, store.ErrChanged) {

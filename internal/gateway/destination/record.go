@@ -54,8 +54,9 @@ func (f *finisher) sealReceipts(ctx context.Context) error {
 		mayHaveRewritten, err = f.resolveIntents(ctx)
 		return err
 	})
-	steps.Go(func() error {
-		_, err := f.listRecord(ctx)
+	var storedNames receipt.RecordNames
+	steps.Go(func() (err error) {
+		storedNames, err = f.listRecord(ctx)
 		return err
 	})
 	table, err := f.openTable(ctx)
@@ -66,8 +67,8 @@ func (f *finisher) sealReceipts(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	f.state.Record = table.NewRecordWriter(f.config.JobID).PlanBlocks(f.scan.GetSliceKeyCount(),
-		f.state.FileReceiptCount/max(f.state.PassFileCount, 1))
+	f.state.Record = table.NewRecordWriter(f.config.JobID).AddEarlierRecord(storedNames).PlanBlocks(
+		f.scan.GetSliceKeyCount(), f.state.FileReceiptCount/max(f.state.PassFileCount, 1))
 	if f.writers.isWholeRoot() {
 		f.state.Compaction, err = table.PlanCompaction(ctx, f.config.JobID, f.scan.GetSliceKeyCount())
 	} else {
@@ -120,20 +121,20 @@ func (f *finisher) listRecord(ctx context.Context) (receipt.RecordNames, error) 
 // buildRecordStep returns the step that writes the receipt files of the delivery record.
 func (f *finisher) buildRecordStep() *scan.Step {
 	var writer receipt.RecordWriter
+	var storedNames receipt.RecordNames
 	return &scan.Step{
 		Open: func(ctx context.Context) (scan.Space, error) {
 			table, err := f.openTable(ctx)
+			if err == nil {
+				storedNames, err = f.listRecord(ctx)
+			}
 			if err != nil {
 				return nil, err
 			}
-			writer = table.NewRecordWriter(f.config.JobID)
+			writer = table.NewRecordWriter(f.config.JobID).AddEarlierRecord(storedNames)
 			return writer.Table, nil
 		},
 		Scan: func(ctx context.Context, slice *scan.Slice) error {
-			storedNames, err := f.listRecord(ctx)
-			if err != nil {
-				return err
-			}
 			fileCount, err := writer.WriteSlice(ctx, f.state.Record, storedNames, slice)
 			slice.Found.Finish = &wire.FinishState{Record: &wire.BlockPlan{OutputFileCount: fileCount}}
 			return err

@@ -67,7 +67,7 @@ func (t *Table) WriteDelivery(ctx context.Context, delivery *Delivery) error {
 	if err != nil {
 		return err
 	}
-	writer := t.NewRecordWriter(delivery.JobID)
+	writer := t.NewRecordWriter(delivery.JobID).AddEarlierRecord(storedNames)
 	plan := writer.PlanBlocks(0, recordfile.MaxRecords)
 	if plan.OutputFileCount, err = writer.WriteSlice(ctx, plan, storedNames, scan.NewWholeSlice()); err != nil {
 		return err
@@ -89,14 +89,17 @@ func (t *Table) ensureDelivery(ctx context.Context, jobID string) error {
 // A RecordWriter makes the files of a delivery record hold the job's newest receipt of each key exactly once.
 // The writers of the job's receipts must be revoked.
 type RecordWriter struct {
-	// Table holds the runs of the job.
+	// Table holds the runs of the job, and those of AddEarlierRecord.
 	Table *Table
-	jobID string
+	// ownRuns is the part of Table that is in the receipt directory.
+	ownRuns []run
+	jobID   string
 }
 
 // NewRecordWriter returns the writer of the record of jobID.
 func (t *Table) NewRecordWriter(jobID string) RecordWriter {
-	return RecordWriter{t.selectJob(jobID), jobID}
+	own := t.selectJob(jobID)
+	return RecordWriter{own, own.runs, jobID}
 }
 
 // PlanBlocks returns the plan for all slices of the record. receiptsPerFile is an estimate for the job's files.
@@ -104,13 +107,15 @@ func (w RecordWriter) PlanBlocks(sliceKeyCount, receiptsPerFile int64) *wire.Blo
 	return w.Table.planBlocks(sliceKeyCount, receiptsPerFile)
 }
 
-// RecordNames holds, in order, the receipt files and checksum lists of a delivery record.
+// RecordNames holds, in order, the receipt files and checksum lists of a delivery record, and the files of
+// PreserveRecord.
 type RecordNames []string
 
 // ListRecord returns the present files of the record of jobID.
 func ListRecord(ctx context.Context, destination store.Metadata, jobID string) (RecordNames, error) {
 	return collectNames(ctx, destination, jobID, func(name string) bool {
-		return deliveryFilePattern.MatchString(strings.TrimSuffix(name, checksumListSuffix))
+		return deliveryFilePattern.MatchString(strings.TrimSuffix(name, checksumListSuffix)) ||
+			earlierFilePattern.MatchString(name)
 	})
 }
 
@@ -150,11 +155,11 @@ func (w RecordWriter) SummarizeFiles(ctx context.Context, plan *wire.BlockPlan, 
 	if err != nil {
 		return err
 	}
-	originals := w.findOriginals()
+	originals := w.AddEarlierRecord(names).findOriginals()
 	var checksums []byte
 	var obsoleteNames []string
 	delivery.FileCount = 0
-	for _, name := range names {
+	for _, name := range slices.DeleteFunc(names, earlierFilePattern.MatchString) {
 		// No block has seen a copy whose segment the last pass lacks.
 		index, _, _ := strings.Cut(path.Base(name), "-")
 		_, hasOriginal := slices.BinarySearchFunc(originals.files, index,
