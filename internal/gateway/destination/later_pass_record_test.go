@@ -9,6 +9,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
+	"github.com/hopcopy/hopcopy/internal/job/scan/scantest"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -56,8 +57,9 @@ func TestLaterPassKeepsTheRecordOfMergedRuns(t *testing.T) {
 			for segmentIndex, count := range receiptCounts {
 				maps.Copy(expected, g.writeReceiptFile(pass, uint64(segmentIndex), fmt.Sprint("run/", segmentIndex), count))
 			}
-			task := &wire.FinishTask{Complete: completesLastPass || pass.Number < 5}
-			require.NoError(t, g.FinishJob(t.Context(), pass, task))
+			require.NoError(t, scantest.RunScan(copiedReceiptCount, false, func(task *wire.ScanTask) (*wire.ScanProgress, error) {
+				return g.RunFinishTask(t.Context(), pass, &wire.FinishTask{Complete: completesLastPass || pass.Number < 5, Scan: task})
+			}))
 			g.requireRecord(expected)
 			if pass.Number != 3 { // A merge deletes runs like this, and may leave an older one.
 				run := fmt.Sprintf("receipts/%019d-000000-a-1.%d", pass.StartUnixNanos, pass.Number)

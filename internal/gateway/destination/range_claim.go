@@ -247,6 +247,9 @@ func announceChange(ctx context.Context, target store.Store, writer store.Metada
 	if err == nil {
 		_, err = fenceClosers(ctx, target, claims)
 	}
+	if err == nil {
+		err = receipt.SaveFileCounts(ctx, target, writer)
+	}
 	if err != nil {
 		return err
 	}

@@ -221,8 +221,8 @@ func (c rootCloser) writeRootMarker(ctx context.Context, writer store.Writer) er
 		return err
 	}
 	marker := *c.completion
-	marker.ReceiptFileCounts, marker.Unfinished = table.CountStableFiles(), history.ListUnfinishedOrigins()
-	return receipt.WriteMarker(ctx, writer, marker)
+	marker.Unfinished = history.ListUnfinishedOrigins()
+	return receipt.WriteSharedMarker(ctx, writer, marker, table)
 }
 
 func (c rootCloser) deleteSharedFiles(ctx context.Context, writer store.Writer) error {
