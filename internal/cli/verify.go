@@ -247,15 +247,16 @@ func convertSummaryToError(summary receipt.Summary) error {
 	}
 	if summary.ObjectsAlteredWithoutSource > 0 {
 		errs = append(errs, fmt.Errorf(
-			"%d objects are altered, and no cp can restore them because the source no longer has them; restore them from "+
-				"a backup, or move them out of the destination and run cp, which then forgets them",
+			"%d objects are altered, and no cp sends them again; follow the advice for each, or move them out of the "+
+				"destination and run cp, which then forgets them",
 			summary.ObjectsAlteredWithoutSource,
 		))
 	}
 	if summary.ReceiptsMissing+summary.CorruptMetadataFiles > 0 {
 		errs = append(
 			errs,
-			fmt.Errorf("%d objects have no receipt and %d metadata files are corrupt; the next cp rebuilds them",
+			fmt.Errorf("%d objects have no receipt and %d metadata files are corrupt; the next cp without --directory "+
+				"or --watch rebuilds them",
 				summary.ReceiptsMissing, summary.CorruptMetadataFiles),
 		)
 	}

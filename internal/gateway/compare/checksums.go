@@ -1,12 +1,14 @@
 package compare
 
 import (
+	"cmp"
 	"context"
 	"crypto/md5"
 	"errors"
 	"fmt"
 	"hash"
 
+	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
@@ -33,19 +35,12 @@ func (h *hasher) hashEntry(ctx context.Context, entry *manifest.Entry) error {
 			Key: entry.Key, Err: errors.New("the key is in the checksum list but is a symbolic link or a directory"),
 		}
 	}
-	hashes := make([]hash.Hash, len(entry.ListedDigests))
-	for i, digest := range entry.ListedDigests {
-		hashes[i] = digest.NewHash()
+	verified, mismatch, err := h.compareListedDigests(ctx, entry)
+	if mismatch != nil { // No checksum of the provider covers the response to a ranged read.
+		verified, mismatch, err = h.compareListedDigests(ctx, entry)
 	}
-	verified, err := h.hashObject(ctx, entry.Object, hashes...)
-	if err != nil {
+	if err = cmp.Or(err, mismatch); err != nil {
 		return err
-	}
-	for i, expected := range entry.ListedDigests {
-		if actual := hashes[i].Sum(nil); string(actual) != string(expected) {
-			cause := fmt.Errorf("%s checksum is %x, but the checksum list has %x", expected.AlgorithmName(), actual, expected)
-			return &store.ObjectError{Key: entry.Key, Err: cause}
-		}
 	}
 	entry.Checksum = verified
 	for _, digest := range entry.ListedDigests {
@@ -54,4 +49,24 @@ func (h *hasher) hashEntry(ctx context.Context, entry *manifest.Entry) error {
 		}
 	}
 	return nil
+}
+
+// compareListedDigests reads the entry's object once. mismatch names the first of its ListedDigests that differs.
+func (h *hasher) compareListedDigests(ctx context.Context, entry *manifest.Entry,
+) (_ checksum.Digest, mismatch, _ error) {
+	hashes := make([]hash.Hash, len(entry.ListedDigests))
+	for i, digest := range entry.ListedDigests {
+		hashes[i] = digest.NewHash()
+	}
+	digest, err := h.hashObject(ctx, entry.Object, hashes...)
+	if err != nil {
+		return digest, nil, err
+	}
+	for i, expected := range entry.ListedDigests {
+		if actual := hashes[i].Sum(nil); string(actual) != string(expected) {
+			cause := fmt.Errorf("%s checksum is %x, but the checksum list has %x", expected.AlgorithmName(), actual, expected)
+			return digest, &store.ObjectError{Key: entry.Key, Err: cause}, nil
+		}
+	}
+	return digest, nil, nil
 }

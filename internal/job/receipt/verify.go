@@ -163,6 +163,9 @@ func describeDifference(
 		return fmt.Sprintf("size is %d bytes, expected %d", object.Size, expected.Size), nil
 	}
 	digest, err := hasher.HashObject(ctx, object)
+	if err == nil && digest != expected.Checksum { // No checksum of the provider covers the response to a ranged read.
+		digest, err = hasher.HashObject(ctx, object)
+	}
 	if errors.Is(err, store.ErrDamaged) {
 		return store.ErrDamaged.Error(), nil
 	}

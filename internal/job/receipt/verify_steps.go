@@ -185,7 +185,7 @@ func (c deliveryCheck) verifySlice(ctx context.Context, d *openDelivery, table *
 			return nil
 		}
 		if verified.Status == StatusAltered && verified.State == StateRemovedAtSource {
-			verified.Cause += "; the source no longer has the object"
+			verified.Cause += describeRetirement(&verified.Receipt)
 		}
 		countResult(found.Delivery, verified.Result)
 		finding := Finding{Prefix: c.prefix, Result: verified.Result}
@@ -199,6 +199,14 @@ func (c deliveryCheck) verifySlice(ctx context.Context, d *openDelivery, table *
 	}
 	found.Delivery.InvalidatesIndex = found.Delivery.InvalidatesIndex || len(losses) > 0
 	return pipeline.StreamSlice(losses)(ctx, func(loss Finding) error { return c.Report(ctx, loss) })
+}
+
+// describeRetirement returns the end of the cause of an altered copy that no job sends again, with its remedy.
+func describeRetirement(stored *Receipt) string {
+	if stored.Flags&FlagExcluded != 0 {
+		return "; the sender has withdrawn the object, so delete this copy"
+	}
+	return "; the source no longer has the object, so restore it from a backup"
 }
 
 // listRecord returns the files of the marker's delivery record, or none if there is nothing to check.

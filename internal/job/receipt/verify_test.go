@@ -251,3 +251,35 @@ func TestCorruptCopyKeepsItsReceiptIfVerifyCannotWrite(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, receipts[0].MatchesObject(object), "the next job counts the copy as unchanged")
 }
+
+func TestVerifyAcceptsAnObjectAfterOneCorruptRead(t *testing.T) {
+	destination := newCompleteCopy(t, "key")
+	contents := []string{"dat`", "data"}
+	destination.Intercept = func(method, key string) error {
+		if method == "ReadRange" && len(contents) > 0 {
+			destination.CorruptObject(key, contents[0])
+			contents = contents[1:]
+		}
+		return nil
+	}
+	_, outcomes := runVerify(t, destination)
+	require.Equal(t, []string{"key verified"}, outcomes)
+}
+
+func TestVerifyAdvisesDeletingAnAlteredCopyThatWasWithdrawn(t *testing.T) {
+	destination := fakestore.New()
+	destination.PutObject("removed", "edit")
+	destination.PutObject("withdrawn", "edit")
+	require.NoError(t, WriteFile(t.Context(), destination, newFileID(1, 0), []Receipt{
+		{Key: "removed", State: StateRemovedAtSource}, {Key: "withdrawn", State: StateRemovedAtSource, Flags: FlagExcluded},
+	}))
+	causes := map[string]string{}
+	_, err := Verify(t.Context(), destination, Scope{}, 4, func(result Result) error {
+		causes[result.Key] = result.Cause
+		return nil
+	})
+	require.NoError(t, err)
+	require.Contains(t, causes["removed"], "restore it from a backup")
+	require.Contains(t, causes["withdrawn"], "delete this copy")
+	require.NotContains(t, causes["withdrawn"], "the source no longer has")
+}
