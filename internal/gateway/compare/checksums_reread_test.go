@@ -17,7 +17,7 @@ func TestOneCorruptReadDoesNotFailAListedChecksum(t *testing.T) {
 	source := fakestore.New()
 	listed := md5.Sum([]byte("data"))
 	entry := &manifest.Entry{Object: source.PutObject("key", "data")}
-	entry.ListedDigests = []keylist.Digest{listed[:]}
+	entry.ListedDigests = []keylist.Digest{keylist.Digest(listed[:])}
 	contents := []string{"dat`", "data"}
 	source.Intercept = func(method, key string) error {
 		if method == "ReadRange" && len(contents) > 0 {
