@@ -14,7 +14,7 @@ func TestDeclaredLossMakesOnlyEarlierClaimsOfUnknownJobsStale(t *testing.T) {
 		s := newSimulator(t, 1, buildProfile(nil))
 		_, spec := s.addDataset(100*units.GB, 200, computeCap(100*units.GB, 2))
 		lastClaimTime := s.Now
-		s.Coordinator.WorkStoreLossUnixNanos = s.Now.Add(clockLead).UnixNano()
+		s.WorkStoreLossUnixNanos = s.Now.Add(clockLead).UnixNano()
 		s.ElectLeader()
 		s.RunFor(2 * time.Second)
 		s.submitJob(spec)

@@ -21,7 +21,10 @@ func (g *testGateway) writeReceiptFile(pass *wire.Pass, segmentIndex uint64, key
 	for index := range receiptCount {
 		key := fmt.Sprintf("%s%04d", keyPrefix, index)
 		passByKey[key] = byte(pass.Number)
-		receipts = append(receipts, receipt.Receipt{Key: key, JobID: g.config.JobID, Checksum: checksum.Digest{passByKey[key]}})
+		receipts = append(
+			receipts,
+			receipt.Receipt{Key: key, JobID: g.config.JobID, Checksum: checksum.Digest{passByKey[key]}},
+		)
 	}
 	id := receipt.FileID{JobID: g.config.JobID, Pass: pass, SegmentIndex: segmentIndex}
 	require.NoError(g.t, receipt.WriteFile(g.t.Context(), g.target, id, receipts))
@@ -57,9 +60,16 @@ func TestLaterPassKeepsTheRecordOfMergedRuns(t *testing.T) {
 			for segmentIndex, count := range receiptCounts {
 				maps.Copy(expected, g.writeReceiptFile(pass, uint64(segmentIndex), fmt.Sprint("run/", segmentIndex), count))
 			}
-			require.NoError(t, scantest.RunScan(copiedReceiptCount, false, func(task *wire.ScanTask) (*wire.ScanProgress, error) {
-				return g.RunFinishTask(t.Context(), pass, &wire.FinishTask{Complete: completesLastPass || pass.Number < 5, Scan: task})
-			}))
+			require.NoError(
+				t,
+				scantest.RunScan(copiedReceiptCount, false, func(task *wire.ScanTask) (*wire.ScanProgress, error) {
+					return g.RunFinishTask(
+						t.Context(),
+						pass,
+						&wire.FinishTask{Complete: completesLastPass || pass.Number < 5, Scan: task},
+					)
+				}),
+			)
 			g.requireRecord(expected)
 			if pass.Number != 3 { // A merge deletes runs like this, and may leave an older one.
 				run := fmt.Sprintf("receipts/%019d-000000-a-1.%d", pass.StartUnixNanos, pass.Number)
