@@ -15,8 +15,12 @@ and a partner's report ([487](bug-487-partner-report-discloses.md)). Each new fi
 | Omit the records only if a key below them is really excluded | The listing meets `.hopcopy/` before most of those keys, and receipts also name keys that the source has dropped |
 | Copy only the lasting records, and only where no rule or file list applies | Chosen |
 
-The second condition is in the matcher, not in the listing. So the records count as *excluded* everywhere, and a withdrawal deletes those that an earlier job delivered.
+The second condition is in the matcher, not in the listing. So the records count as unselected everywhere, and never as removed from the source.
 It applies to keys and not to subtrees, because the listing must still reach the directory to see that the source is a copy.
+
+A model that tested it found two faults in the first version. It let every withdrawal delete the records that an earlier job had delivered. They always lie in a source that is itself a copy,
+where a job deletes nothing, so an unrelated withdrawal exited with 1 for ever. Now only a rule that matches them withdraws them.
+And the files that 6294ea30 had delivered, but that the allowlist omits, counted as removed, so `--delete` found them at the source and listed six times.
 
 The work store inside a source was refused if a glob selected its files. They are now never copied, so only a symbolic link into them is still refused.
 

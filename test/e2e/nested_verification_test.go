@@ -79,7 +79,8 @@ func TestVerifyTreatsTheCopiedReceiptsOfAnotherStoreAsData(t *testing.T) {
 	f.writeSourceKeys("run/reads", "run/private")
 	f.copySubdirectory(f.destinations[0], "run")
 	f.source = f.destinations[0]
-	f.copySubdirectory(f.destinations[1], "", "--exclude", "private")
+	require.NoError(t, os.Remove(filepath.Join(f.source, "run/private"))) // Its receipt stays.
+	f.copySubdirectory(f.destinations[1], "")
 	require.FileExists(t, filepath.Join(f.destinations[1], "run/.hopcopy/complete.json"))
 	require.Empty(t, harness.RequireDocument[nestedVerification](f, 0, "verify", f.destinations[1]).Nested)
 }

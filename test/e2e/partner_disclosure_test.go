@@ -49,11 +49,17 @@ func TestNestedRecordsReachOnlyADestinationThatGetsEveryKey(t *testing.T) {
 		f.RequireExitCode(0, "verify", destination)
 	}
 
-	// A withdrawal also removes the records that name its keys.
-	f.destinations = f.destinations[1:]
-	f.RequireExitCode(0, "cp", sourceRegion+"="+f.source, destinationRegions[1]+"="+f.destinations[0], "--max-cost", "1",
-		"--delete", "--delete-excluded", "--existing", "replace", "--destination-filter", "1="+f.writeList("- S2/"))
-	require.Empty(t, listFilesWithText(t, filepath.Join(f.destinations[0], "run7"), "participant42"))
+	// Only a withdrawal whose rules match the records concerns them.
+	withdraw := func(filter string, flags ...string) {
+		f.RequireExitCode(0, append([]string{
+			"cp", sourceRegion + "=" + f.source, destinationRegions[1] + "=" + f.destinations[1], "--max-cost", "1",
+			"--delete", "--delete-excluded", "--destination-filter", "1=" + f.writeList(filter),
+		}, flags...)...)
+	}
+	withdraw("- *.tmp")
+	require.FileExists(t, filepath.Join(f.destinations[1], "run7/.hopcopy/complete.json"))
+	withdraw("- *.tmp\n- S2/\n- .hopcopy/", "--existing", "replace")
+	require.Empty(t, listFilesWithText(t, filepath.Join(f.destinations[1], "run7"), "participant42"))
 }
 
 func TestPartnerReportHasNoRuleLabelOrForeignDirectory(t *testing.T) {

@@ -65,7 +65,7 @@ func NewPolicy(spec *hopcopyv1.JobSpec, destinationIndex int) (Policy, error) {
 	ownMatcher, ownErr := selection.CompileDestination(spec.GetDestinations()[destinationIndex])
 	if selected.GetFileList() == nil {
 		policy.IsSelected = func(key string) bool {
-			return jobMatcher.IsIncluded(key, false) && ownMatcher.IsIncluded(key, false)
+			return jobMatcher.IsIncluded(key, false) && ownMatcher.IsIncluded(key, false) && !isTransientKey(key)
 		}
 		policy.IsExcluded = func(key string) bool { return jobMatcher.IsExcludedByRule(key) || ownMatcher.IsExcludedByRule(key) }
 	}
@@ -111,7 +111,13 @@ func (p *Policy) listSkippedRanges(table *receipt.Table) receipt.KeyRanges {
 
 // CoversKey reports whether the job may retire the receipt of key: it would list that key, or deletes it as excluded.
 func (p *Policy) CoversKey(key string) bool {
-	return p.IsSelected != nil && (p.DeletesExcluded && p.directories.ContainsKey(key) || p.IsSelected(key))
+	if p.IsSelected == nil {
+		return false
+	}
+	// Any rule omits the records of a nested copy, but only one that matches them withdraws them.
+	mayWithdraw := p.DeletesExcluded && p.directories.ContainsKey(key) &&
+		(!selection.IsNestedMetadata(key) || p.IsExcluded != nil && p.IsExcluded(key))
+	return mayWithdraw || p.IsSelected(key)
 }
 
 // deletesAsExcluded reports whether the job deletes the copy of key, whether or not the source has it.

@@ -14,6 +14,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/job/history"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
+	"github.com/hopcopy/hopcopy/internal/job/selection"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
@@ -55,7 +56,7 @@ func (b *pageBuilder) addUnrecorded(ctx context.Context, object *store.Object) e
 	stored := &b.current.Receipt
 	// A nested metadata directory without receipts belongs to a job for that subdirectory.
 	if stored.Key == object.Key && b.policy.HasOwnReceipt(stored) ||
-		strings.Contains(object.Key, "/"+store.MetadataDirectory+"/") {
+		selection.IsNestedMetadata(object.Key) {
 		return nil
 	}
 	seeks, err := b.seeksUnrecorded(ctx)

@@ -24,11 +24,6 @@ var inlineComment = regexp.MustCompile(`(?:^|[/\s\pZ])([#;])`)
 // urlScheme matches what precedes the second "/" of a URL. A glob that starts with the source's URL has its own error.
 var urlScheme = regexp.MustCompile(`^[a-z0-9]+:/$`)
 
-// braceRange matches what follows the "{" of a shell's range, such as {1..9}.
-var braceRange = regexp.MustCompile(`^\w+\.\.\w+(?:\.\.\d+)?\}`)
-
-const maxRangeTokenCount = 64
-
 // checkAmbiguity rejects a glob with a character that is more likely the syntax of a shell, an editor or Windows than
 // a part of a key. Such a glob would match nothing. isFromFile adds the checks that only a filter file needs.
 func checkAmbiguity(pattern string, isFromFile bool) error {
@@ -61,8 +56,6 @@ func checkAmbiguity(pattern string, isFromFile bool) error {
 			return buildError(token, "is repeated, and would match only a key with an empty name; remove it")
 		case isNameStart && isDotComponent(tokens[index:], index == 0 || tokens[index-1] != "/"):
 			return buildError(token, "would be matched as a name; write the path without . and ..")
-		case token == "{" && braceRange.MatchString(strings.Join(rest[:min(len(rest), maxRangeTokenCount)], "")):
-			return buildError(token, "does not start a range; list each alternative, as in {1,2,3}")
 		case token == "{":
 			braceDepth++
 			continue

@@ -27,7 +27,6 @@ func TestAmbiguousGlobIsRejectedWithItsCause(t *testing.T) {
 		"private /":             "start or end of a name",
 		"{private, tmp}/":       "start or end of a name",
 		"private/,tmp/":         "its own rule",
-		"S{2..3}/":              "does not start a range",
 		"run0//private/":        "is repeated",
 		"private//":             "is repeated",
 		"//run0/private/":       "is repeated",

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -31,17 +32,17 @@ func newJoinedGlobs(rules []rule) *joinedGlobs {
 		if !r.excludes {
 			continue
 		}
-		patterns := splitJoinedGlobs(r.pattern)
-		literal := escapeBrackets(r.pattern)
-		if literal != r.pattern {
-			patterns = append(patterns, literal)
-		}
+		literals := []string{escapeCharacters(r.pattern, "[]"), escapeCharacters(r.pattern, "[]{}")}
+		patterns := slices.Concat(splitJoinedGlobs(r.pattern), []string{expandRanges(r.pattern)}, slices.Compact(literals))
 		for _, pattern := range patterns {
+			if pattern == r.pattern {
+				continue
+			}
 			if index, isKnown := indexByPattern[pattern]; isKnown {
 				j.pieces[index].ruleIndexes = append(j.pieces[index].ruleIndexes, ruleIndex)
 			} else if compiled, err := compileGlob(pattern, r.flag, true); err == nil && !compiled.isCatchAll() {
 				indexByPattern[pattern] = len(j.pieces)
-				j.pieces = append(j.pieces, joinedPiece{pattern, pattern == literal, []int{ruleIndex}})
+				j.pieces = append(j.pieces, joinedPiece{pattern, slices.Contains(literals, pattern), []int{ruleIndex}})
 				j.rules = append(j.rules, rule{glob: compiled})
 			}
 		}
@@ -50,12 +51,38 @@ func newJoinedGlobs(rules []rule) *joinedGlobs {
 	return j
 }
 
-// bracketOrEscape matches an escaped character, a bracket or a brace.
-var bracketOrEscape = regexp.MustCompile(`(?s)\\.|[][{}]`)
+// escapeOrCharacter matches one character, with its escape if it has one.
+var escapeOrCharacter = regexp.MustCompile(`(?s)\\?.`)
 
-func escapeBrackets(pattern string) string {
-	return bracketOrEscape.ReplaceAllStringFunc(pattern, func(token string) string {
-		return `\` + strings.TrimPrefix(token, `\`)
+func escapeCharacters(pattern, characters string) string {
+	if !strings.ContainsAny(pattern, characters) {
+		return pattern
+	}
+	return escapeOrCharacter.ReplaceAllStringFunc(pattern, func(token string) string {
+		if len(token) == 1 && strings.Contains(characters, token) {
+			return `\` + token
+		}
+		return token
+	})
+}
+
+var (
+	letterRange = regexp.MustCompile(`\{([a-zA-Z])\.\.([a-zA-Z])\}`)
+	numberRange = regexp.MustCompile(`\{(\d{1,9})\.\.(\d{1,9})\}`)
+)
+
+// expandRanges turns a shell's ranges, such as {a..c} and {08..10}, into glob syntax. It omits the numbers after the
+// first maxAlternativeCount.
+func expandRanges(pattern string) string {
+	return numberRange.ReplaceAllStringFunc(letterRange.ReplaceAllString(pattern, "[$1-$2]"), func(text string) string {
+		bounds := numberRange.FindStringSubmatch(text)
+		first, _ := strconv.Atoi(bounds[1]) // The expression admits only digits.
+		last, _ := strconv.Atoi(bounds[2])
+		var numbers []string
+		for number := min(first, last); number <= max(first, last) && len(numbers) < maxAlternativeCount; number++ {
+			numbers = append(numbers, fmt.Sprintf("%0*d", min(len(bounds[1]), len(bounds[2])), number))
+		}
+		return "{" + strings.Join(numbers, ",") + "}"
 	})
 }
 
@@ -115,7 +142,7 @@ func (j *joinedGlobs) checkPieces(pieceCounts []int64, rules []rule, ruleCounts 
 		unused := slices.IndexFunc(piece.ruleIndexes, func(ruleIndex int) bool { return ruleCounts[ruleIndex] == 0 })
 		if pieceCounts[index] > 0 && unused >= 0 {
 			return fmt.Errorf("%s matches nothing, but its part %s matches a key that would be copied; give each glob its "+
-				"own rule, or enclose the separator in [] to match it",
+				"own rule or list them as {a,b}, or enclose the separator in [] to match it",
 				rules[piece.ruleIndexes[unused]].flag, quoteGlob(piece.pattern))
 		}
 	}

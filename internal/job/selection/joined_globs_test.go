@@ -10,7 +10,7 @@ import (
 )
 
 func TestExcludeThatJoinsSeveralGlobsIsRejected(t *testing.T) {
-	keys := []string{"John/a", "a,b", "calls.vcf", "data/a", "private/p.txt", "private tmp2/a", "tmp/t.txt"}
+	keys := []string{"John/a", "a,b", "calls.vcf", "data/a", "private/p.txt", "private tmp2/a", "s09/a", "tmp/t.txt"}
 	for pattern, expectedPiece := range map[string]string{
 		"*.vcf,*.log":       "*.vcf",
 		"*.log *.vcf":       "*.vcf",
@@ -20,6 +20,9 @@ func TestExcludeThatJoinsSeveralGlobsIsRejected(t *testing.T) {
 		"(data|tmp)/":       "{data,tmp}/",
 		"{data|tmp}/":       "{data,tmp}/",
 		"secret[|]tmp":      "",
+		"s{08..10}/":        "s{08,09,10}/",
+		"{r..s}09/":         "[r-s]09/",
+		"s{10..12}/":        "",
 		"secret,tmp":        "tmp",
 		"private tmp":       "private",
 		"private,":          "private",
@@ -59,6 +62,8 @@ func TestExcludeThatIsALiteralNameWithBracketsIsRejected(t *testing.T) {
 	}{
 		{[]string{"S2 [withdrawn]/"}, `S2 \[withdrawn\]/`},
 		{[]string{"*[withdrawn]/"}, `*\[withdrawn\]/`},
+		{[]string{"{S2 [withdrawn],S1}/"}, `{S2 \[withdrawn\],S1}/`},
+		{[]string{"S2 [withdrawn]/{a,b}"}, `S2 \[withdrawn\]/{a,b}`},
 		{[]string{"/S3 {old}"}, `/S3 \{old\}`},
 		{[]string{`S2 \[withdrawn\]/`}, ""},
 		{[]string{"S2 [withdrawn]/", `S2 \[withdrawn\]/`}, ""},

@@ -66,16 +66,14 @@ func (m *Matcher) IsIncluded(key string, isSubtree bool) bool {
 	return isIncluded
 }
 
-// IsExcludedByRule reports whether the first rule that matches key is an exclude rule, or key is an omitted record of a
-// nested copy.
+// IsExcludedByRule reports whether the first rule that matches key is an exclude rule.
 func (m *Matcher) IsExcludedByRule(key string) bool {
 	ruleIndex, isIncluded := m.applyRules(key, false, m.index.listCandidates(key))
-	return ruleIndex >= 0 && !isIncluded || m.isOmittedRecord(key) && m.directories.ContainsKey(key)
+	return ruleIndex >= 0 && !isIncluded
 }
 
-func (m *Matcher) isOmittedRecord(key string) bool {
-	return m.omitsNestedRecords && strings.Contains(key, "/"+store.MetadataDirectory+"/")
-}
+// IsNestedMetadata reports whether key is in the metadata directory of a subdirectory.
+func IsNestedMetadata(key string) bool { return strings.Contains(key, "/"+store.MetadataDirectory+"/") }
 
 // applyRules is IsIncluded that also returns the index of the rule that applies, or -1.
 // candidates is the result of listCandidates for key.
@@ -95,7 +93,7 @@ func (m *Matcher) applyRules(key string, isSubtree bool, candidates []int) (rule
 	switch isMatched := ruleIndex < len(m.rules); {
 	case isMatched && m.rules[ruleIndex].excludes:
 		return ruleIndex, false
-	case !isSubtree && m.isOmittedRecord(key):
+	case !isSubtree && m.omitsNestedRecords && IsNestedMetadata(key):
 		return -1, false
 	case isMatched:
 		return ruleIndex, true
