@@ -89,6 +89,7 @@ func (w *world) runWatch(copied *history.Copy, spec *hopcopyv1.JobSpec) {
 			return !slices.ContainsFunc(submitted.Destinations,
 				func(location *hopcopyv1.Location) bool { return location.Url == buildLocation(root).Url })
 		})
+		job.WatchedRoots = copied.Destinations
 		jobs[index] = &job
 	}
 	w.buckets.RunLocked(func() { w.model.CheckPoll(copied, jobs) })

@@ -37,6 +37,8 @@ type Copy struct {
 	Destinations []Path
 	Existing     Policy
 	Rules        []Rule
+	// WatchedRoots holds, for a job of a watch, all destinations of that watch.
+	WatchedRoots []Path
 	// Filters holds the rules of each destination that has any.
 	Filters                                             map[Path][]Rule
 	Deletes, DeliversOnce, PublishesLast, SkipsArchived bool

@@ -131,7 +131,7 @@ func (j *Job) compareFilters(earlier *Job, root history.Path, filter []history.R
 	}
 	// The destination may gain a rule of another one, or pass it one of its own.
 	for _, job := range j.model.jobs {
-		for _, other := range job.Destinations {
+		for _, other := range slices.Concat(job.Destinations, job.WatchedRoots) {
 			isShared := func(rule history.Rule) bool {
 				return slices.Contains(filter, rule) || job == j && slices.Contains(earlier.Filters[root], rule)
 			}

@@ -75,6 +75,9 @@ func (m *Model) StartJob(spec *history.Copy, isFromCopy bool, now time.Time) *Jo
 	for _, key := range m.listKeys(append([]history.Path{spec.Source}, spec.Destinations...)...) {
 		job.sourceVersions[key] = []*Object{m.getState(spec.Source + history.Path(key)).object}
 	}
+	for _, root := range spec.WatchedRoots { // The cluster checks the omitted destinations too.
+		job.isRefused = max(job.isRefused, min(maybe, job.isFilterRefused(root)))
+	}
 	for _, root := range spec.Destinations {
 		job.isRefused = max(job.isRefused, job.isFilterRefused(root))
 		for _, t := range job.listTargets(root) {
