@@ -44,4 +44,4 @@ I did not measure those two apart. The rebuild itself fell from 16 s and 3.6 GiB
 
 - With a bucket as the work store, a new leader still lists every mark: 50 requests in sequence for 50,000 jobs.
 - A cluster that is upgraded with many finished jobs loads them once as before.
-- A rented coordinator batches nothing, because its clients save the statuses of its jobs.
+- A rented coordinator batches too, but [still saves all statuses when it stops](bug-512-rented-finished-jobs.md).

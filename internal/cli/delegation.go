@@ -12,7 +12,6 @@ import (
 	"connectrpc.com/connect"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
-	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/cli/report"
 	"github.com/hopcopy/hopcopy/internal/job/remote"
 	"github.com/hopcopy/hopcopy/internal/store/backend"
@@ -24,10 +23,16 @@ import (
 const delegationInterval = 2 * time.Second
 
 // A delegator sends this machine's credential for one location of a job to the leader.
-type delegator func(context.Context) error
+type delegator struct {
+	jobID         string
+	locationIndex uint32
+	group         *renewalGroup
+	// sendCredential also sends it for the locations of otherIndexes, which is keyed by job ID.
+	sendCredential func(ctx context.Context, otherIndexes map[string]uint32) error
+}
 
 // listDelegators omits the remotes that only the cluster has.
-func (c clusterConnection) listDelegators(job *hopcopyv1.Job) (delegators []delegator) {
+func (c clusterConnection) listDelegators(job *hopcopyv1.Job) (delegators []*delegator) {
 	for index, location := range job.GetSpec().ListLocations() {
 		if _, _, isBucket := backend.FindProvider(location.GetUrl()); !isBucket ||
 			location.GetRemote() == "" && !c.delegatesDefaults {
@@ -38,7 +43,7 @@ func (c clusterConnection) listDelegators(job *hopcopyv1.Job) (delegators []dele
 		if c.loaders != nil {
 			load = c.loaders.shareLoader(location, load)
 		}
-		delegators = append(delegators, func(ctx context.Context) error {
+		sendCredential := func(ctx context.Context, otherIndexes map[string]uint32) error {
 			credential, loadErr := load(ctx)
 			encoded, err := json.Marshal(credential)
 			if errors.Is(loadErr, remote.ErrUnknown) {
@@ -48,9 +53,12 @@ func (c clusterConnection) listDelegators(job *hopcopyv1.Job) (delegators []dele
 			}
 			_, err = c.DelegateCredential(ctx, connect.NewRequest(&wire.DelegateCredentialRequest{
 				JobId: job.GetId(), LocationIndex: uint32(index), Credential: &wire.StoreCredential{Encoded: encoded},
+				OtherLocationIndexes: otherIndexes,
 			}))
 			return err
-		})
+		}
+		delegators = append(delegators,
+			&delegator{job.GetId(), uint32(index), c.loaders.getRenewalGroup(location), sendCredential})
 	}
 	return delegators
 }
@@ -61,15 +69,11 @@ func (c clusterConnection) startDelegation(ctx context.Context, stderr io.Writer
 	if !job.GetState().IsActive() {
 		return stop
 	}
-	for _, delegate := range c.listDelegators(job) {
-		if err := delegate(ctx); err != nil {
+	for _, member := range c.listDelegators(job) {
+		if err := member.sendCredential(ctx, nil); err != nil {
 			fmt.Fprintln(stderr, "Warning: credentials were not sent to the cluster:", report.EscapeText(err.Error()))
 		}
-		go func() {
-			for concurrent.Sleep(ctx, delegationInterval) == nil {
-				_ = delegate(ctx) // The job pauses with the cause once its credentials expire.
-			}
-		}()
+		go member.group.runRenewals(ctx, member)
 	}
 	return stop
 }

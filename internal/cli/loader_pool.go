@@ -11,7 +11,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
-// maxLoadAge is how long other jobs reuse a load. Its sum with delegationInterval must stay below the 5 s for which a
+// maxLoadAge is how long other jobs reuse a load. Its sum with 1.5 delegationInterval must stay below the 5 s for which a
 // gateway waits for the successor of a revoked credential.
 const maxLoadAge = time.Second
 
@@ -20,6 +20,8 @@ const maxLoadAge = time.Second
 type loaderPool struct {
 	// loaders holds a *sharedLoader for each location.
 	loaders sync.Map
+	// renewals holds a *renewalGroup for each location.
+	renewals sync.Map
 }
 
 // A sharedLoader holds the last result for one location.
@@ -31,10 +33,22 @@ type sharedLoader struct {
 	err        error
 }
 
+func formatLoaderKey(location *hopcopyv1.Location) string {
+	return fmt.Sprintf("%q %q %t", location.GetRemote(), location.GetUrl(), location.GetOptions().GetAnonymous())
+}
+
+// getRenewalGroup returns the group of all jobs that have the credential of location. A nil pool shares none.
+func (p *loaderPool) getRenewalGroup(location *hopcopyv1.Location) *renewalGroup {
+	if p == nil {
+		return &renewalGroup{}
+	}
+	stored, _ := p.renewals.LoadOrStore(formatLoaderKey(location), &renewalGroup{})
+	return stored.(*renewalGroup)
+}
+
 // shareLoader makes load the loader of all jobs with location, so a job that starts or resumes gets no cached token.
 func (p *loaderPool) shareLoader(location *hopcopyv1.Location, load store.CredentialLoader) store.CredentialLoader {
-	key := fmt.Sprintf("%q %q %t", location.GetRemote(), location.GetUrl(), location.GetOptions().GetAnonymous())
-	stored, _ := p.loaders.LoadOrStore(key, &sharedLoader{})
+	stored, _ := p.loaders.LoadOrStore(formatLoaderKey(location), &sharedLoader{})
 	shared := stored.(*sharedLoader)
 	shared.mutex.Lock()
 	defer shared.mutex.Unlock()

@@ -134,6 +134,11 @@ func (c *Coordinator) DelegateCredential(_ context.Context, request *connect.Req
 			fmt.Errorf("expected a location of a job and a credential of at most %d bytes", maxCredentialBytes))
 	}
 	c.delegations.credentials.Store(key, delegation{Credential: credential})
+	for jobID, index := range request.Msg.GetOtherLocationIndexes() {
+		if job := l.status.getSnapshot(jobID).Job; job.GetState().IsActive() && int(index) <= len(job.Spec.Destinations) {
+			c.delegations.credentials.Store(delegationKey{jobID, index}, delegation{Credential: credential})
+		}
+	}
 	return connect.NewResponse(&emptypb.Empty{}), nil
 }
 

@@ -14,6 +14,10 @@ import (
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
+// RecentJobsHeader makes ListJobs omit the finished jobs that have left the machine. None of those has a pending
+// notification, or has paid for a rented coordinator that is running.
+const RecentJobsHeader = "Hopcopy-Recent-Jobs"
+
 // readUnbatchedLimitRecords returns the limit records that FinishRestore needs. In a directory it opens none of a
 // batched job's directories. A bucket lists a thousand limit records per request, which is faster than one request for
 // each other job.

@@ -239,6 +239,9 @@ func (c *Coordinator) ListJobs(
 	for _, snapshot := range jobs.Snapshots {
 		page.AddJobs(snapshot.Job)
 	}
+	if request.Header().Get(RecentJobsHeader) != "" {
+		jobs.Finished = nil
+	}
 	response, err := l.completePage(ctx, page, jobs.Finished)
 	if err != nil {
 		return nil, err

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"context"
 	"path"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -50,12 +49,13 @@ func WriteFinalLimitRecords(ctx context.Context, workStoreURL string, jobs ...*h
 	if err != nil {
 		return err
 	}
+	jobsByID := IndexJobs(jobs)
 	for _, limitRecord := range limitRecords {
-		index := slices.IndexFunc(jobs, func(job *hopcopyv1.Job) bool { return job.GetId() == limitRecord.Job.Id })
-		if index < 0 || jobs[index].GetState().IsActive() || jobs[index].GetState() == limitRecord.Job.State {
+		job := jobsByID[limitRecord.Job.Id]
+		if job == nil || job.GetState().IsActive() || job.GetState() == limitRecord.Job.State {
 			continue
 		}
-		job := proto.CloneOf(jobs[index])
+		job = proto.CloneOf(job)
 		job.Events, job.Plan, job.AdmittedPlan = nil, nil, nil
 		limitRecord.Sequence++
 		limitRecord.Job = job
@@ -84,4 +84,13 @@ func ListWorkDirectories() []string {
 		"witnesses",
 		"mark-witnesses", // Only earlier releases write these.
 	}
+}
+
+// IndexJobs returns jobs by ID.
+func IndexJobs(jobs []*hopcopyv1.Job) map[string]*hopcopyv1.Job {
+	jobsByID := make(map[string]*hopcopyv1.Job, len(jobs))
+	for _, job := range jobs {
+		jobsByID[job.GetId()] = job
+	}
+	return jobsByID
 }

@@ -116,9 +116,10 @@ func (c *Cluster) readJobs(ctx context.Context, url string, history *savedHistor
 	}
 	var detailed hopcopyv1.ListJobsResponse
 	_ = proto.Unmarshal(encoded, &detailed) // The file only adds events and bills to the limit records.
+	savedByID := coordinator.IndexJobs(detailed.Jobs)
 	for _, limitRecord := range limitRecords {
 		job, pending := limitRecord.GetJob(), limitRecord.GetPendingNotifications()
-		saved := SavedJobs(detailed.Jobs).findJob(job.GetId())
+		saved := savedByID[job.GetId()]
 		isCapForfeited := applyDeclaredLoss(limitRecord, lossUnixNanos)
 		switch {
 		case job.GetState().IsActive():

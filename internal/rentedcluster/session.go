@@ -154,7 +154,11 @@ func describeRegionConflict(coordinatorRegion, jobRegion string) error {
 func (c *Cluster) admitOrder(
 	ctx context.Context, ownJobs hopcopyv1connect.JobServiceClient, record *rentalRecord, order Order,
 ) error {
-	response, err := ownJobs.ListJobs(ctx, connect.NewRequest(&hopcopyv1.ListJobsRequest{}))
+	listRequest := newRecentJobsRequest()
+	if c.Supervision.MonthlyBudget != 0 {
+		listRequest = connect.NewRequest(&hopcopyv1.ListJobsRequest{})
+	}
+	response, err := ownJobs.ListJobs(ctx, listRequest)
 	if err != nil {
 		return err
 	}

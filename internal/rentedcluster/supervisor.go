@@ -16,6 +16,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/client"
+	"github.com/hopcopy/hopcopy/internal/coordinator"
 	"github.com/hopcopy/hopcopy/internal/pki"
 	"github.com/hopcopy/hopcopy/internal/provision/cloud"
 	"github.com/hopcopy/hopcopy/internal/rentedcluster/mirror"
@@ -133,10 +134,17 @@ func (s *supervisor) findPayer() (payer *hopcopyv1.Job) {
 	return payer
 }
 
-// refreshJobs lists the jobs, and reports whether one of them has paid for this VM. It requires updateMutex.
+// newRecentJobsRequest returns a request whose cost does not grow with the finished jobs.
+func newRecentJobsRequest() *connect.Request[hopcopyv1.ListJobsRequest] {
+	request := connect.NewRequest(&hopcopyv1.ListJobsRequest{})
+	request.Header().Set(coordinator.RecentJobsHeader, "true")
+	return request
+}
+
+// refreshJobs lists the recent jobs, and reports whether one of them has paid for this VM. It requires updateMutex.
 func (s *supervisor) refreshJobs(ctx context.Context) (isPaid bool) {
 	content := &s.host.content
-	if response, err := s.jobs.ListJobs(ctx, connect.NewRequest(&hopcopyv1.ListJobsRequest{})); err != nil {
+	if response, err := s.jobs.ListJobs(ctx, newRecentJobsRequest()); err != nil {
 		s.host.logger.Warn("listing jobs failed", "error", err)
 	} else {
 		s.mutex.Lock()
@@ -198,13 +206,12 @@ func (s *supervisor) waitUntilIdle(ctx context.Context) []*hopcopyv1.Job {
 	s.mutex.Lock()
 	s.status.IsStopping = true
 	s.mutex.Unlock()
-	var jobs []*hopcopyv1.Job
-	for _, listed := range s.lastJobs {
-		if response, err := s.jobs.GetJob(ctx, connect.NewRequest(&hopcopyv1.GetJobRequest{Id: listed.GetId()})); err == nil {
-			jobs = append(jobs, response.Msg)
-		}
+	response, err := s.jobs.ListJobs(ctx, connect.NewRequest(&hopcopyv1.ListJobsRequest{}))
+	if err != nil {
+		s.host.logger.Warn("listing the final jobs failed", "error", err)
+		return nil
 	}
-	return jobs
+	return response.Msg.GetJobs()
 }
 
 func (s *supervisor) waitForNotifications(ctx context.Context) {

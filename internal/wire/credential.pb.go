@@ -75,8 +75,10 @@ type DelegateCredentialRequest struct {
 	// 0 is the source, and 1 the first destination.
 	LocationIndex uint32           `protobuf:"varint,2,opt,name=location_index,json=locationIndex,proto3" json:"location_index,omitempty"`
 	Credential    *StoreCredential `protobuf:"bytes,3,opt,name=credential,proto3" json:"credential,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The same location in other jobs, as its index by job ID. An unknown job is ignored.
+	OtherLocationIndexes map[string]uint32 `protobuf:"bytes,4,rep,name=other_location_indexes,json=otherLocationIndexes,proto3" json:"other_location_indexes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *DelegateCredentialRequest) Reset() {
@@ -126,6 +128,13 @@ func (x *DelegateCredentialRequest) GetLocationIndex() uint32 {
 func (x *DelegateCredentialRequest) GetCredential() *StoreCredential {
 	if x != nil {
 		return x.Credential
+	}
+	return nil
+}
+
+func (x *DelegateCredentialRequest) GetOtherLocationIndexes() map[string]uint32 {
+	if x != nil {
+		return x.OtherLocationIndexes
 	}
 	return nil
 }
@@ -182,13 +191,17 @@ const file_wire_credential_proto_rawDesc = "" +
 	"\x15wire/credential.proto\x12\n" +
 	"hopcopy.v1\x1a\x1bgoogle/protobuf/empty.proto\"+\n" +
 	"\x0fStoreCredential\x12\x18\n" +
-	"\aencoded\x18\x01 \x01(\fR\aencoded\"\x96\x01\n" +
+	"\aencoded\x18\x01 \x01(\fR\aencoded\"\xd6\x02\n" +
 	"\x19DelegateCredentialRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12%\n" +
 	"\x0elocation_index\x18\x02 \x01(\rR\rlocationIndex\x12;\n" +
 	"\n" +
 	"credential\x18\x03 \x01(\v2\x1b.hopcopy.v1.StoreCredentialR\n" +
-	"credential\"?\n" +
+	"credential\x12u\n" +
+	"\x16other_location_indexes\x18\x04 \x03(\v2?.hopcopy.v1.DelegateCredentialRequest.OtherLocationIndexesEntryR\x14otherLocationIndexes\x1aG\n" +
+	"\x19OtherLocationIndexesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"?\n" +
 	"\x16FetchCredentialRequest\x12%\n" +
 	"\x0elocation_index\x18\x01 \x01(\rR\rlocationIndex2\xbc\x01\n" +
 	"\x11CredentialService\x12S\n" +
@@ -207,24 +220,26 @@ func file_wire_credential_proto_rawDescGZIP() []byte {
 	return file_wire_credential_proto_rawDescData
 }
 
-var file_wire_credential_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_wire_credential_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_wire_credential_proto_goTypes = []any{
 	(*StoreCredential)(nil),           // 0: hopcopy.v1.StoreCredential
 	(*DelegateCredentialRequest)(nil), // 1: hopcopy.v1.DelegateCredentialRequest
 	(*FetchCredentialRequest)(nil),    // 2: hopcopy.v1.FetchCredentialRequest
-	(*emptypb.Empty)(nil),             // 3: google.protobuf.Empty
+	nil,                               // 3: hopcopy.v1.DelegateCredentialRequest.OtherLocationIndexesEntry
+	(*emptypb.Empty)(nil),             // 4: google.protobuf.Empty
 }
 var file_wire_credential_proto_depIdxs = []int32{
 	0, // 0: hopcopy.v1.DelegateCredentialRequest.credential:type_name -> hopcopy.v1.StoreCredential
-	1, // 1: hopcopy.v1.CredentialService.DelegateCredential:input_type -> hopcopy.v1.DelegateCredentialRequest
-	2, // 2: hopcopy.v1.CredentialService.FetchCredential:input_type -> hopcopy.v1.FetchCredentialRequest
-	3, // 3: hopcopy.v1.CredentialService.DelegateCredential:output_type -> google.protobuf.Empty
-	0, // 4: hopcopy.v1.CredentialService.FetchCredential:output_type -> hopcopy.v1.StoreCredential
-	3, // [3:5] is the sub-list for method output_type
-	1, // [1:3] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 1: hopcopy.v1.DelegateCredentialRequest.other_location_indexes:type_name -> hopcopy.v1.DelegateCredentialRequest.OtherLocationIndexesEntry
+	1, // 2: hopcopy.v1.CredentialService.DelegateCredential:input_type -> hopcopy.v1.DelegateCredentialRequest
+	2, // 3: hopcopy.v1.CredentialService.FetchCredential:input_type -> hopcopy.v1.FetchCredentialRequest
+	4, // 4: hopcopy.v1.CredentialService.DelegateCredential:output_type -> google.protobuf.Empty
+	0, // 5: hopcopy.v1.CredentialService.FetchCredential:output_type -> hopcopy.v1.StoreCredential
+	4, // [4:6] is the sub-list for method output_type
+	2, // [2:4] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_wire_credential_proto_init() }
@@ -238,7 +253,7 @@ func file_wire_credential_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_credential_proto_rawDesc), len(file_wire_credential_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -2,7 +2,6 @@ package machine
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -75,15 +74,11 @@ func (m *Machine) dropBatchedJobs() {
 func canLeaveMachine(j *job) bool {
 	return j.isIdle() && !j.needsReconcile && j.record.Job.State.IsTerminal() && j.record.EndUnixNanos != 0 &&
 		!j.isStopUnrecorded() && j.checkpoint.IsDurable() && !j.storage.IsProvisional() && j.ledger.Unverified() == 0 &&
-		len(j.record.PendingNotifications) == 0
+		len(j.record.PendingNotifications) == 0 && !mayHavePaidForRental(j.cluster, j.record.Job, j.checkpoint.Sequence)
 }
 
 // getBatchSize returns the number of finished jobs that leave the machine together, and that stay in it at least.
-// A rented coordinator keeps all, because its clients save their statuses.
 func (c *cluster) getBatchSize() int {
-	if c.config.Rental.Coordinator.Name != "" {
-		return math.MaxInt / 2
-	}
 	return cmp.Or(c.config.FinishedBatchSize, defaultFinishedBatchSize)
 }
 
@@ -135,7 +130,7 @@ func rebuildFinishedJobs(c *cluster, limitRecords []*wire.SpendLimitRecord) (oth
 	var final []*wire.SpendLimitRecord
 	for _, limitRecord := range limitRecords {
 		if c.jobsByID[limitRecord.Job.Id] == nil && limitRecord.Job.State.IsTerminal() &&
-			len(limitRecord.PendingNotifications) == 0 {
+			len(limitRecord.PendingNotifications) == 0 && !mayHavePaidForRental(c, limitRecord.Job, limitRecord.Sequence) {
 			final = append(final, limitRecord)
 		} else {
 			others = append(others, limitRecord)
@@ -183,4 +178,14 @@ func (c *cluster) mergeRecords(summaries []*wire.JobRecord) []*wire.JobRecord {
 		})
 	}
 	return records
+}
+
+// mayHavePaidForRental reports whether the bill of job may have a rented coordinator or standby that is still running.
+// isVMPaid must find that job. sequence is that of its last limit record, and follows the clock.
+func mayHavePaidForRental(c *cluster, job *hopcopyv1.Job, sequence uint64) bool {
+	rental := c.config.Rental.Coordinator
+	return rental.Name != "" && !time.Unix(0, int64(sequence)).Before(rental.StartTime) &&
+		slices.ContainsFunc(job.GetBill().GetVms(), func(charge *hopcopyv1.VMCharge) bool {
+			return !c.config.Profile.HasRegion(charge.Region)
+		})
 }
