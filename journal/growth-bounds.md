@@ -5,7 +5,8 @@
 Every message, file, commit and allocation has a bound in bytes that holds with all documented maxima at once. A count is no such bound if an element's size depends on the job.
 What does not depend on a task is built once for each gateway. A recovery costs requests in proportion to the work that was open, and not to the work that remains.
 
-Bugs [506](bug-506-list-batch-bytes.md), [507](bug-507-shared-filters.md), [510](bug-510-record-listed-per-batch.md) and [511](bug-511-lookups-after-failover.md) broke it.
+Bugs [506](bug-506-list-batch-bytes.md), [507](bug-507-shared-filters.md), [510](bug-510-record-listed-per-batch.md), [511](bug-511-lookups-after-failover.md),
+[512](bug-512-rented-finished-jobs.md) and [513](bug-513-commit-size-and-split-depth.md) broke it.
 
 ## What to inspect after commits may have been lost
 

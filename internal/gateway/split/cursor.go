@@ -120,7 +120,7 @@ func (c *Cursor) startSearch(ctx context.Context, key string) {
 		Config: c.config, keys: store.KeyRange{StartAfter: key, LastKey: c.GetLastKey()}, history: c.history.clone(),
 		minKeyCount: c.terms.MinKeyCount, requestedCount: requestedCount + 1,
 		followsFailure: c.searchInterval > c.terms.MinKeyCount,
-		maxCount:       int(min(c.indexes.CountShards(), maxPieceCount)),
+		maxCount:       min(c.indexes.CountMaxParts(), maxPieceCount),
 	}
 	if c.HasAllKeys() {
 		s.minTotalCount = c.terms.MinListingKeyCount - c.CountKeys()

@@ -46,6 +46,13 @@ func (r IndexRange) CountShards() uint64 {
 	return (r.Limit - r.First) / IndexSpan
 }
 
+// CountMaxParts returns the most parts into which one split may divide the range. Any part may prove to hold most of the
+// keys, so each keeps three quarters of the bits for its own splits.
+func (r IndexRange) CountMaxParts() int {
+	count := r.CountShards()
+	return int(min(max(uint64(math.Sqrt(math.Sqrt(float64(count)))), 2), count))
+}
+
 // FindPartStart returns the first index of one of partCount equal parts. partCount is at most CountShards.
 func (r IndexRange) FindPartStart(part, partCount int) uint64 {
 	return r.First + r.CountShards()/uint64(partCount)*uint64(part)*IndexSpan

@@ -8,9 +8,14 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/fleet"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
+
+// maxRunningShardBytes bounds the running shards of a set, which is stored in one record with each of its changes.
+const maxRunningShardBytes = 8 << 20
 
 // NewSet returns a set with one shard of all keys.
 func NewSet() *wire.ShardSet { return &wire.ShardSet{Shards: []*wire.Shard{{Keys: &wire.KeyRange{}}}} }
@@ -75,14 +80,17 @@ func CountWaiting(set *wire.ShardSet, f *fleet.Fleet) (count int) {
 
 // Assign gives the waiting shards, the largest first, to the active gateways of region, until each holds
 // tasksPerGateway tasks of set. addTask returns the ID of the task that it has added to g, or zero to end the call.
-// Assign returns how many more tasks the gateways could hold.
+// Assign returns how many more tasks the gateways could hold. Any shard may grow to the size of the largest, and
+// maxRunningShardBytes limits their number accordingly.
 func Assign(set *wire.ShardSet, f *fleet.Fleet, region string, tasksPerGateway int,
 	addTask func(g *fleet.Gateway, shard *wire.Shard) (taskID uint64),
 ) (idleCount int) {
 	holders := mapHolders(f)
 	taskCounts := map[*fleet.Gateway]int{}
 	var waiting []*wire.Shard
+	largestBytes := 1
 	for _, shard := range set.GetShards() {
+		largestBytes = max(largestBytes, proto.Size(shard))
 		if g := holders[shard.TaskId]; g != nil {
 			taskCounts[g]++
 		} else {
@@ -92,10 +100,13 @@ func Assign(set *wire.ShardSet, f *fleet.Fleet, region string, tasksPerGateway i
 	slices.SortStableFunc(waiting, func(a, b *wire.Shard) int {
 		return cmp.Compare(b.EstimatedKeyCount, a.EstimatedKeyCount)
 	})
+	freeCount := max(maxRunningShardBytes/largestBytes, 1) - (len(set.GetShards()) - len(waiting))
 	for level := range tasksPerGateway {
 		for _, g := range f.Gateways() {
 			switch {
 			case g.Region != region || !g.IsActive() || taskCounts[g] > level:
+			case idleCount >= freeCount:
+				return idleCount
 			case len(waiting) == 0:
 				idleCount++
 			default:
@@ -104,6 +115,7 @@ func Assign(set *wire.ShardSet, f *fleet.Fleet, region string, tasksPerGateway i
 					return 0
 				}
 				waiting[0].TaskId, waiting = taskID, waiting[1:]
+				freeCount--
 			}
 		}
 	}
