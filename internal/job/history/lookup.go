@@ -227,7 +227,8 @@ func (x *Index) RunLookup(ctx context.Context, lookup Lookup) error {
 
 // findKeyRange returns the indexes of the keys, which ascend, that the file may have.
 func (n *fileName) findKeyRange(keys []string) (start, end int) {
-	return sort.SearchStrings(keys, n.lowerBound), sort.Search(len(keys), func(i int) bool { return n.endsBefore(keys[i]) })
+	end = sort.Search(len(keys), func(i int) bool { return n.endsBefore(keys[i]) })
+	return sort.SearchStrings(keys, n.lowerBound), end
 }
 
 // MayHaveChanged returns false only if the job with jobID has recorded neither an intent nor an outcome for any of keys,
