@@ -8,4 +8,4 @@
 - **Cost.** A renewed credential can take 3 s instead of 2 s to reach the leader. The request has a new field.
 - **Remains.** These are still linear in the finished jobs: a stop saves all statuses, a command without a coordinator reads all limit records, and `job list` and a submit under a monthly budget fetch all jobs.
   The benchmark was not repeated, and no rented cluster was run with a year of jobs.
-- **Tests.** `TestRentedCoordinatorBatchesFinishedJobsButItsPayer`, `TestListOfRecentJobsOmitsTheBatches`, `TestJobsOfAWatchShareTheRenewalsOfALocation`.
+- **Tests.** `TestRentedCoordinatorBatchesFinishedJobsButItsPayer`, `TestListOfRecentJobsOmitsTheBatches`, `TestJobsOfAWatchShareTheRenewalsOfALocation`, `TestOneRequestRenewsTheCredentialOfOtherActiveJobs`.

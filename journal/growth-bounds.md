@@ -19,3 +19,11 @@ A new leader that never hears from one gateway cannot prove that its records are
 | Trust the records after an ordinary election | Not built. The next leader would have to know whether an earlier one started from old disks, and a single coordinator gains nothing |
 | Look up a sample of each segment | Rejected on paper. Chunks arrive out of order, so objects could be sent twice |
 | Ask the sender's record | Chosen. Each task writes its intent there before its first change, so the record is exact and needs no new write |
+
+## Still without a bound
+
+| What | Why it remains |
+|---|---|
+| A job's list of fenced gateways, one entry for each lost destination gateway until the job ends | An entry may go only once every destination of its region has stored the fence, and no report says so. Dropping the oldest would let a frozen gateway write |
+| A new leader's search for each queued job's predecessor, which compares all pairs | An index would have to repeat the rules for nested URLs and Azure accounts, and a missed overlap would let two jobs write one key. Not built |
+| The other repeated, map and bytes fields of the wire messages | No test lists their bounds yet |

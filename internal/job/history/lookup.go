@@ -237,7 +237,8 @@ func (x *Index) MayHaveChanged(ctx context.Context, jobID string, keys []string)
 	if len(keys) == 0 {
 		return false, nil
 	}
-	files, err := x.findFiles(ctx, Lookup{Keys: keys, IsSelected: func(id string, _ time.Time) bool { return id == jobID }})
+	isOfJob := func(id string, _ time.Time) bool { return id == jobID }
+	files, err := x.findFiles(ctx, Lookup{Keys: keys, IsSelected: isOfJob})
 	files = slices.DeleteFunc(files, func(stored storedFile) bool {
 		start, end := stored.findKeyRange(keys)
 		return start >= end
