@@ -43,8 +43,24 @@ Nothing shapes the loopback interface, so a short window can exceed the plan.
 The model test, with ranges of a few bytes, found parts that were sent again and again. A `bufio.Reader` bypassed its buffer for a large read,
 and the stream took the resulting read for a second attempt.
 
+## Memory, slots and timeouts
+
+Bugs 505, 516, 517 and 655 came from the same gap: a stream takes resources at both ends and at several destinations, and only a fixed timeout ended one that was stuck.
+The rule is that **a stream waits for a resource only while it holds none that others need, and ends when its source says so.**
+
+| Question | Decision | Rejected |
+|---|---|---|
+| Memory for a store that needs whole parts | An empty chunk reserves it at the part's gateway before any range is read. A part asks its destinations in index order | Waiting with the first range: two destinations can each admit the part that the other has queued, and the waiting ranges are unbounded too |
+| Request slots | A streamed request takes none. The source limits its open parts instead: one fewer for each that a store fails, one more for each that it stages | Sending only the first range until there is a slot: the same cycle between two destinations, and a pause of a read and a round trip in every request |
+| The end of an abandoned stream | Each range lists the source's open streams, which renews them and closes the others. A revoked token closes them too. The timeout of 90 s counts from the last renewal | A longer fixed timeout: some link is slower still, and an abandoned part would keep its memory for that long. A closing call: calls do not follow a part's binding |
+| A transient error after the first range | It has a class of its own. The part is sent again, and four failed rounds are an outage | An outage at once: a single status 500 would interrupt the task. Keeping the ranges for a retry: that is holding whole parts |
+
+The rejected options were reasoned about, not built. The first list had IDs only. It would have renewed forever a stream that one destination can no longer finish
+while the source waits for that destination's later ranges, so each entry has its destinations.
+
 ## Limits
 
-- Ranges are discarded once they are written, so a request that fails after its first range has the source send the part again. Four such failures in a row pause the job.
+- Ranges are discarded once they are written, so a request that fails after its first range has the source send the part again. `bytes_resent` does not count that.
+- A part advances at the pace of its slowest destination. Amazon S3 closes a request that is idle for about 20 s, so [a longer stall of one partner](bug-675-idle-streamed-request.md) loses the open parts of the others.
 - A crash or a pause loses the open parts: about 15 at 10 Gbps, which is 0.15% of an object of 10,000 parts, or up to twice that.
-- Cloud Storage, Azure and directories get a whole part, of which a source opens five. Their parts exceed 64 MiB only above 3.3 TB, or in a job that also writes to S3.
+- Cloud Storage, Azure and directories get a whole part. A gateway holds as many as fit half of its buffer, and at least one. Their parts exceed 64 MiB only above 3.3 TB, or in a job that also writes to S3.

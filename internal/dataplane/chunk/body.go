@@ -11,8 +11,10 @@ package chunk
 //	        1 | part size | offset | record     one part
 //	        2 | the fields of kind 0            packed objects that may replace keys with receipts
 //	        3 | the fields of kind 1 | CRC32C (4)
-//	        4 | the fields of kind 3 | stream ID | size of the stream's parts      one range of a streamed part
+//	        4 | the fields of kind 3 | stream ID | size of the stream's parts | open      one range of a streamed part
+//	        5 | stream ID | length of the part | open      a reservation, without content
 //	        The records of packed objects may be followed by one wire.PublishCondition (string) for each.
+//	open:   stream count | (stream ID | destination mask)...
 //	record: length of the prefix shared with the previous key | key suffix | size | version | kind | mode |
 //	        parent modes, encoded like the key | mtime seconds | mtime nanoseconds |
 //	        attribute count | (name | value)... | digest (32)
@@ -43,6 +45,7 @@ const (
 	indexKindIntents     = 2
 	indexKindPartWithCRC = 3
 	indexKindRange       = 4
+	indexKindReservation = 5
 	indexLengthSize      = 4
 	// maxTokenSize covers a fencing token with generated job and gateway IDs.
 	maxTokenSize = 86
@@ -52,7 +55,7 @@ const (
 	recordFieldsSize = 32 + len(checksum.Digest{})
 )
 
-// Body is the decoded content of a chunk: packed objects, or one part if Part is not nil.
+// Body is the decoded content of a chunk: packed objects, unless Part or Reservation is not nil.
 type Body struct {
 	Objects []store.WholeObject
 	Part    *Part
@@ -60,7 +63,10 @@ type Body struct {
 	// MayReplace means that any of Objects may replace a key that has a receipt.
 	MayReplace bool
 	// Conditions is nil, or indexed like Objects.
-	Conditions []*wire.PublishCondition
+	Conditions  []*wire.PublishCondition
+	Reservation *Reservation
+	// OpenStreams lists all streams that the source gateway was sending when it loaded a range or a reservation.
+	OpenStreams []OpenStream
 }
 
 // Part is one part of an upload.
@@ -80,8 +86,22 @@ const MaxOpenRangeCount = 4
 
 // A Stream is one attempt to send a part in ranges. Each of them has a CRC32C.
 type Stream struct {
+	// ID ascends with each stream of one source gateway.
 	ID       uint64
 	PartSize units.Bytes
+}
+
+// A Reservation precedes the ranges of a stream at a destination that holds the whole part. It is acknowledged once
+// that has the memory.
+type Reservation struct {
+	StreamID uint64
+	Length   units.Bytes
+}
+
+// An OpenStream is a stream whose remaining ranges will be sent to the destinations in Mask.
+type OpenStream struct {
+	ID   uint64
+	Mask uint32
 }
 
 // EstimateRecordSize returns the bytes that object adds to a chunk, apart from its content and attributes.
@@ -108,7 +128,11 @@ func appendIndex(output []byte, body Body) []byte {
 		if part.Stream != (Stream{}) {
 			output[kindOffset] = indexKindRange
 			output = binary.AppendUvarint(binary.AppendUvarint(output, part.Stream.ID), uint64(part.Stream.PartSize))
+			output = appendOpenStreams(output, body.OpenStreams)
 		}
+	} else if reservation := body.Reservation; reservation != nil {
+		output = binary.AppendUvarint(append(output, indexKindReservation), reservation.StreamID)
+		output = appendOpenStreams(binary.AppendUvarint(output, uint64(reservation.Length)), body.OpenStreams)
 	} else {
 		output = append(output, indexKindObjects)
 		if body.MayReplace {
@@ -126,6 +150,14 @@ func appendIndex(output []byte, body Body) []byte {
 		}
 	}
 	return binary.BigEndian.AppendUint32(output, uint32(len(output)-start))
+}
+
+func appendOpenStreams(output []byte, streams []OpenStream) []byte {
+	output = binary.AppendUvarint(output, uint64(len(streams)))
+	for _, stream := range streams {
+		output = binary.AppendUvarint(binary.AppendUvarint(output, stream.ID), uint64(stream.Mask))
+	}
+	return output
 }
 
 func appendRecord(output []byte, record *store.WholeObject, previous *store.Object) []byte {
@@ -156,7 +188,7 @@ func decodeBody(encoded []byte, omittedSize units.Bytes) (Body, error) {
 	content := varfield.NewDecoder(encoded[:indexStart])
 	index := varfield.NewDecoder(encoded[indexStart:indexEnd])
 	body := Body{Token: decodeToken(index)}
-	switch kind := index.ReadInteger(indexKindRange); kind {
+	switch kind := index.ReadInteger(indexKindReservation); kind {
 	case indexKindPart:
 		body.Part = decodePart(index, content, omittedSize)
 	case indexKindPartWithCRC, indexKindRange:
@@ -166,7 +198,13 @@ func decodeBody(encoded []byte, omittedSize units.Bytes) (Body, error) {
 		}
 		if body.Part != nil && kind == indexKindRange {
 			body.Part.Stream = decodeStream(index, body.Part.Upload.PartSize)
+			body.OpenStreams = decodeOpenStreams(index)
 		}
+	case indexKindReservation:
+		body.Reservation = &Reservation{
+			StreamID: index.ReadInteger(math.MaxUint64), Length: units.Bytes(index.ReadInteger(uint64(store.MaxPartBytes))),
+		}
+		body.OpenStreams = decodeOpenStreams(index)
 	case indexKindIntents:
 		body.MayReplace = true
 		fallthrough
@@ -240,6 +278,13 @@ func decodeStream(index *varfield.Decoder, rangeSize units.Bytes) Stream {
 		index.RejectInput()
 	}
 	return stream
+}
+
+func decodeOpenStreams(index *varfield.Decoder) (streams []OpenStream) {
+	for range index.ReadCount() {
+		streams = append(streams, OpenStream{index.ReadInteger(math.MaxUint64), uint32(index.ReadInteger(math.MaxUint32))})
+	}
+	return streams
 }
 
 func decodeRecord(index *varfield.Decoder, previous *store.Object) store.WholeObject {

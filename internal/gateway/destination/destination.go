@@ -25,6 +25,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -116,7 +117,10 @@ func New(config Config) (*Destination, error) {
 		return d.writers.useWriter(ctx, func(writer store.Writer) error { return writer.WriteMetadata(ctx, name, content) })
 	})
 	d.suppliers.config = &d.config
-	d.streams.writePart = d.writeStreamedPart
+	d.streams.destinationIndex, d.streams.writePart, d.streams.tokens = config.Index, d.writeStreamedPart, &d.tokens
+	if !storeurl.GetFeatures(config.getLocation().GetUrl()).StreamsParts {
+		d.streams.limitHeldParts(heldMemoryFactor * config.MemoryLimit)
+	}
 	d.copier = reuse.NewCopier(manifest.NewLayout(config.Assignment), config.MemoryLimit, d.reserveMemory)
 	d.policy.JobID = config.JobID
 	d.policy.CheckNestedOwner = d.resolveNestedOwner
@@ -180,15 +184,19 @@ func (d *Destination) HandleChunk(ctx context.Context, pieces ...[]byte) ([]byte
 	}
 	defer opened.Release()
 	reply := &wire.DestinationReply{IsTranscoderBacklogged: codec.IsOverloaded()}
-	if part := opened.Part; part != nil && part.Stream != (chunk.Stream{}) {
+	switch part := opened.Part; {
+	case part != nil && part.Stream != (chunk.Stream{}):
 		release() // The range may wait for an earlier one that needs memory. Its source limits both.
-		err = d.streams.handleRange(ctx, part, opened.GetPartContent())
-	} else if part != nil {
+		err = d.streams.handleRange(ctx, opened.Body, opened.GetPartContent())
+	case opened.Reservation != nil:
+		release()
+		err = d.streams.handleReservation(ctx, opened.Body)
+	case part != nil:
 		// A part publishes nothing, and its identity includes its source version, so it outlives its token.
 		err = d.writers.useWriter(ctx, func(writer store.Writer) error {
 			return writer.PutPart(ctx, part.Upload, part.Part, opened.GetPartContent())
 		})
-	} else {
+	default:
 		err = d.runRequest(ctx, opened.Token, func(ctx context.Context) error {
 			defer d.startServerCheck(ctx, opened.Token.GetPass())()
 			return d.writers.useWriter(ctx, func(writer store.Writer) error {

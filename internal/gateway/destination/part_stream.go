@@ -13,6 +13,7 @@ import (
 	"io"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/base/buffer"
@@ -24,68 +25,19 @@ import (
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
-// rangeTimeout ends a stream whose next range does not arrive. An ended stream answers late ranges for as long.
-const rangeTimeout = 30 * time.Second
+// rangeTimeout ends a stream that waits for a range while nothing from its source lists it as open. It is twice the
+// time for which the transport keeps the session of a silent peer. An ended stream answers late ranges for as long.
+const rangeTimeout = 90 * time.Second
 
 // The source sends the part again after each of these errors.
 var (
-	errRangeTimeout = outcome.WithClass(outcome.Rejected,
-		fmt.Errorf("the next range of a streamed part did not arrive within %v", rangeTimeout))
-	errRangeDiscarded = outcome.WithClass(outcome.Rejected,
-		errors.New("the write of a streamed part failed after its first range"))
-	errStreamMoved = outcome.WithClass(outcome.Rejected, errors.New("another gateway has the start of a streamed part"))
+	errRangeTimeout = outcome.WithClass(outcome.Transient,
+		fmt.Errorf("the source of a streamed part sent no range for %v", rangeTimeout))
+	errRangeDiscarded = outcome.WithClass(outcome.Transient,
+		errors.New("the write of a streamed part failed beyond its first range"))
+	errStreamMoved  = outcome.WithClass(outcome.Transient, errors.New("another gateway has the start of a streamed part"))
+	errStreamClosed = outcome.WithClass(outcome.Transient, errors.New("the source has stopped sending a streamed part"))
 )
-
-// A partWriter stages a part in the destination's store.
-type partWriter func(ctx context.Context, upload store.Upload, part store.Part, content store.StreamedContent) error
-
-// A streamTable holds a destination's open streams by ID.
-type streamTable struct {
-	writePart partWriter
-	workers   sync.WaitGroup
-
-	mutex   sync.Mutex
-	streams map[uint64]*partStream
-}
-
-// handleRange returns when the store has read a range, or for the last one when the part is durable.
-func (t *streamTable) handleRange(ctx context.Context, described *chunk.Part, content store.Content) error {
-	stream := t.ensureStream(ctx, described)
-	return stream.supplyRange(ctx, int((described.Offset-stream.part.Offset)/stream.rangeSize), described, content)
-}
-
-func (t *streamTable) ensureStream(ctx context.Context, described *chunk.Part) *partStream {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	id := described.Stream.ID
-	if stream := t.streams[id]; stream != nil {
-		return stream
-	}
-	upload := described.Upload
-	upload.PartSize = described.Stream.PartSize
-	offset := described.Offset - described.Offset%upload.PartSize
-	stream := &partStream{
-		ctx: ctx, part: store.Part{Offset: offset, Length: min(upload.PartSize, upload.Source.Size-offset)},
-		rangeSize: described.Upload.PartSize, ranges: map[int]*streamRange{}, crc: checksum.CRC{Algorithm: checksum.CRC32C},
-	}
-	if t.streams == nil {
-		t.streams = map[uint64]*partStream{}
-	}
-	t.streams[id] = stream
-	t.workers.Go(func() {
-		err := stream.waitForFirstRange()
-		if err == nil {
-			err = t.writePart(ctx, upload, stream.part, stream)
-		}
-		stream.end(err)
-		time.AfterFunc(rangeTimeout, func() {
-			t.mutex.Lock()
-			defer t.mutex.Unlock()
-			delete(t.streams, id)
-		})
-	})
-	return stream
-}
 
 // A streamRange is a range whose handler is waiting.
 type streamRange struct {
@@ -97,7 +49,12 @@ type streamRange struct {
 
 // A partStream implements store.StreamedContent.
 type partStream struct {
-	ctx       context.Context
+	// ctx ends the waits for memory and for ranges. A part that has all of its ranges is still staged.
+	ctx         context.Context
+	cancelWaits context.CancelCauseFunc
+	// renewalTime is nil, or when a chunk has last listed the stream as open.
+	renewalTime atomic.Pointer[time.Time]
+	// part and rangeSize are set by waitForFirstRange.
 	part      store.Part
 	rangeSize units.Bytes
 
@@ -108,10 +65,12 @@ type partStream struct {
 	ranges         map[int]*streamRange
 	discardedCount int
 	// digests and crc cover the ranges that the store has begun to read.
-	digests  []checksum.Digest
-	crc      checksum.CRC
-	hasEnded bool
-	err      error
+	digests []checksum.Digest
+	crc     checksum.CRC
+	// isAdmitted means that the stream has the memory that it needs.
+	isAdmitted bool
+	hasEnded   bool
+	err        error
 }
 
 // waitUntil requires mutex, which it releases while it waits.
@@ -131,7 +90,8 @@ func (s *partStream) waitUntil(ctx context.Context, isReady func() bool) error {
 	return nil
 }
 
-func (s *partStream) supplyRange(ctx context.Context, index int, described *chunk.Part, content store.Content) error {
+func (s *partStream) supplyRange(ctx context.Context, described *chunk.Part, content store.Content) error {
+	index := int(described.Offset % described.Stream.PartSize / described.Upload.PartSize)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	supplied := &streamRange{described: described, content: content}
@@ -161,11 +121,43 @@ func (s *partStream) end(err error) {
 	}
 }
 
-func (s *partStream) waitForFirstRange() error {
+func (s *partStream) waitForMemory(ctx context.Context) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	_, err := s.advanceToRange(0)
-	return err
+	err := s.waitUntil(ctx, func() bool { return s.hasEnded || s.isAdmitted })
+	return cmp.Or(err, s.err)
+}
+
+// waitForFirstRange admits the stream, and returns the upload that its first range describes.
+func (s *partStream) waitForFirstRange() (store.Upload, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isAdmitted = true
+	s.changed.NotifyAll()
+	first, err := s.advanceToRange(0)
+	if err != nil {
+		return store.Upload{}, err
+	}
+	upload, offset := first.described.Upload, first.described.Offset
+	s.rangeSize, upload.PartSize = upload.PartSize, first.described.Stream.PartSize
+	s.part = store.Part{Offset: offset, Length: min(upload.PartSize, upload.Source.Size-offset)}
+	return upload, nil
+}
+
+// waitForRange requires mutex. Its timeout starts with the wait, and again with each renewal.
+func (s *partStream) waitForRange(index int) error {
+	isReady := func() bool { return s.hasEnded || s.ranges[index] != nil }
+	for startTime := time.Now(); !isReady(); {
+		ctx, cancel := context.WithDeadlineCause(s.ctx, startTime.Add(rangeTimeout), errRangeTimeout)
+		err := s.waitUntil(ctx, isReady)
+		cancel()
+		if renewalTime := s.renewalTime.Load(); renewalTime != nil && renewalTime.After(startTime) {
+			startTime = *renewalTime
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // advanceToRange discards the ranges before index, and waits for that one. It requires mutex.
@@ -177,12 +169,8 @@ func (s *partStream) advanceToRange(index int) (*streamRange, error) {
 		s.discardedCount = index
 		s.changed.NotifyAll()
 	}
-	if s.ranges[index] == nil {
-		ctx, cancel := context.WithTimeoutCause(s.ctx, rangeTimeout, errRangeTimeout)
-		defer cancel()
-		if err := s.waitUntil(ctx, func() bool { return s.hasEnded || s.ranges[index] != nil }); err != nil {
-			return nil, err
-		}
+	if err := s.waitForRange(index); err != nil {
+		return nil, err
 	}
 	if s.hasEnded {
 		return nil, cmp.Or(s.err, fs.ErrClosed)

@@ -17,6 +17,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/dataplane/chunk"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/storetest"
+	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
 const (
@@ -30,12 +31,17 @@ type streamFixture struct {
 	t      *testing.T
 	table  streamTable
 	object store.WholeObject
+	// streamID and openStreams are those of the next chunks.
+	streamID    uint64
+	openStreams []chunk.OpenStream
 }
 
 // runStreamTest calls beforeRead before the store reads and checks the whole part.
 func runStreamTest(t *testing.T, beforeRead func(store.StreamedContent) error, test func(*streamFixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &streamFixture{t: t, object: storetest.GenerateObject("key", 2*testPartBytes-5)}
+		f := &streamFixture{t: t, object: storetest.GenerateObject("key", 2*testPartBytes-5), streamID: 1}
+		f.table.tokens = &tokenValidator{}
+		f.table.tokens.setTopology(&wire.Topology{Peers: []*wire.Peer{{Id: "source"}}})
 		f.table.writePart = func(_ context.Context, upload store.Upload, part store.Part, content store.StreamedContent) error {
 			assert.NoError(t, upload.ValidatePart(part, content.GetLength()))
 			if err := beforeRead(content); err != nil {
@@ -72,14 +78,34 @@ func (f *streamFixture) sendRange(index int, isAltered bool) chan error {
 	part, content := storetest.SplitObject(f.object, testRangeBytes).GetPart(testRangeCount + index)
 	described := &chunk.Part{
 		Part: part, Upload: store.Upload{Source: f.object.Source, PartSize: testRangeBytes}, CRC32C: computeCRC(content),
-		Stream: chunk.Stream{ID: 1, PartSize: testPartBytes},
+		Stream: chunk.Stream{ID: f.streamID, PartSize: testPartBytes},
 	}
 	var supplied store.Content = store.Bytes(content)
 	if isAltered {
 		supplied = alteredContent{content}
 	}
 	result := make(chan error, 1)
-	go func() { result <- f.table.handleRange(f.t.Context(), described, supplied) }()
+	body := chunk.Body{Part: described, Token: &wire.FencingToken{GatewayId: "source"}, OpenStreams: f.openStreams}
+	go func() { result <- f.table.handleRange(f.t.Context(), body, supplied) }()
+	synctest.Wait()
+	return result
+}
+
+// sendRanges sends the ranges from firstIndex on, and requires that the part is staged.
+func (f *streamFixture) sendRanges(firstIndex int) {
+	for index := firstIndex; index < testRangeCount; index++ {
+		require.NoError(f.t, <-f.sendRange(index, false))
+	}
+}
+
+// sendReservation is like sendRange.
+func (f *streamFixture) sendReservation() chan error {
+	result := make(chan error, 1)
+	body := chunk.Body{
+		Reservation: &chunk.Reservation{StreamID: f.streamID, Length: testPartBytes},
+		Token:       &wire.FencingToken{GatewayId: "source"}, OpenStreams: f.openStreams,
+	}
+	go func() { result <- f.table.handleReservation(f.t.Context(), body) }()
 	synctest.Wait()
 	return result
 }
@@ -105,9 +131,7 @@ func TestAlteredRangeIsReplacedWithoutEndingItsStream(t *testing.T) {
 	runStreamTest(t, readNothing, func(f *streamFixture) {
 		f.sendRange(0, false)
 		require.ErrorIs(f.t, <-f.sendRange(1, true), chunk.ErrInvalid)
-		for index := 1; index < testRangeCount; index++ {
-			require.NoError(f.t, <-f.sendRange(index, false))
-		}
+		f.sendRanges(1)
 	})
 }
 
@@ -143,5 +167,85 @@ func TestStoreErrorAnswersEveryRange(t *testing.T) {
 		for _, result := range []chan error{f.sendRange(1, false), f.sendRange(0, false), f.sendRange(2, false)} {
 			require.ErrorIs(f.t, <-result, expected)
 		}
+	})
+}
+
+func TestStreamOutlastsAStallThatKeepsTheSession(t *testing.T) {
+	runStreamTest(t, readNothing, func(f *streamFixture) {
+		require.NoError(f.t, <-f.sendRange(0, false))
+		time.Sleep(time.Minute)
+		f.sendRanges(1)
+	})
+}
+
+func TestStreamWaitsWhileASlowSourceSendsOtherStreams(t *testing.T) {
+	runStreamTest(t, readNothing, func(f *streamFixture) {
+		f.openStreams = []chunk.OpenStream{{ID: 1, Mask: 1}, {ID: 2, Mask: 1}}
+		require.NoError(f.t, <-f.sendRange(0, false))
+		f.streamID = 2
+		for index := range testRangeCount {
+			time.Sleep(rangeTimeout - 2*time.Second)
+			require.NoError(f.t, <-f.sendRange(index, false))
+		}
+		f.streamID = 1
+		f.sendRanges(1)
+	})
+}
+
+func TestStreamEndsWithoutATimeoutWhenItsSourceStopsSendingIt(t *testing.T) {
+	sendOtherStream := func(openStreams ...chunk.OpenStream) func(*streamFixture) {
+		return func(f *streamFixture) {
+			f.streamID, f.openStreams = 2, append([]chunk.OpenStream{{ID: 2, Mask: 1}}, openStreams...)
+			f.sendRanges(0)
+		}
+	}
+	for _, stopStream := range []func(*streamFixture){
+		sendOtherStream(),
+		sendOtherStream(chunk.OpenStream{ID: 1, Mask: 2}),
+		func(f *streamFixture) { f.table.tokens.setTopology(&wire.Topology{}) },
+	} {
+		runStreamTest(t, readNothing, func(f *streamFixture) {
+			waiting := f.sendRange(1, false)
+			stopStream(f)
+			require.ErrorIs(f.t, <-waiting, errStreamClosed)
+		})
+	}
+}
+
+func TestOlderListOfOpenStreamsDoesNotCloseANewerStream(t *testing.T) {
+	runStreamTest(t, readNothing, func(f *streamFixture) {
+		f.streamID = 2
+		require.NoError(f.t, <-f.sendRange(0, false))
+		f.streamID, f.openStreams = 1, []chunk.OpenStream{{ID: 1, Mask: 1}}
+		f.sendRanges(0)
+		f.streamID, f.openStreams = 2, nil
+		f.sendRanges(1)
+	})
+}
+
+func TestHeldPartWaitsForMemoryWithoutATimeout(t *testing.T) {
+	for _, maxHeldBytes := range []units.Bytes{testRangeBytes, 2*testPartBytes - 1} {
+		runStreamTest(t, readNothing, func(f *streamFixture) {
+			f.table.limitHeldParts(maxHeldBytes)
+			require.NoError(f.t, <-f.sendReservation())
+			f.streamID, f.openStreams = 2, []chunk.OpenStream{{ID: 1, Mask: 1}, {ID: 2, Mask: 1}}
+			second := f.sendReservation()
+			f.streamID, f.openStreams = 1, nil
+			for index := range testRangeCount {
+				time.Sleep(rangeTimeout / 2)
+				require.Empty(f.t, second)
+				require.NoError(f.t, <-f.sendRange(index, false))
+			}
+			require.NoError(f.t, <-second)
+			f.streamID = 2
+			f.sendRanges(0)
+		})
+	}
+}
+
+func TestHeldPartWithoutAReservationIsRejected(t *testing.T) {
+	runStreamTest(t, readNothing, func(f *streamFixture) {
+		f.table.limitHeldParts(testPartBytes)
+		require.ErrorIs(f.t, <-f.sendRange(0, false), errStreamMoved)
 	})
 }

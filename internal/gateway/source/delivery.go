@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -38,11 +39,13 @@ type delivery struct {
 	// applyReply processes a destination's reply to the body that held entryIndexes. Its error applies to all of them.
 	applyReply func(destinationIndex int, entryIndexes []int, reply *wire.DestinationReply) error
 
-	// These are set for a range of a streamed part. onFailure gets the destinations that will not have the range, and
-	// ended is closed after that.
+	// These are set for a range or the reservation of a streamed part. onFailure gets the destinations that will not
+	// have it, and ended is closed after that.
 	binding   *overlay.Binding
-	onFailure func(mask uint32)
+	onFailure func(mask uint32, err error)
 	ended     chan struct{}
+	// aborted, if set, replaces that of sender.
+	aborted <-chan struct{}
 
 	// transmissions is oldest first. A later one lacks the objects that changed in between, and each destination may
 	// acknowledge any of them.
@@ -71,7 +74,7 @@ func (s *chunkSender) startDelivery(dispatchCtx context.Context, d *delivery) er
 	}
 	s.operations.Add(1)
 	err := s.source.config.Network.StartDelivery(dispatchCtx, overlay.Delivery{
-		Aborted:        s.aborted,
+		Aborted:        cmp.Or(d.aborted, s.aborted),
 		Mask:           d.mask,
 		DemandMask:     s.tracker.getPlannedMask(d.entryIndexes[0], decision.Send),
 		Size:           d.computeSealedSize(),
@@ -107,7 +110,7 @@ func (d *delivery) loadChunk(ctx context.Context) (*buffer.Buffer, error) {
 		return nil, errEmptyChunk
 	}
 	for _, entryIndex := range entryIndexes {
-		if body.Part == nil {
+		if len(body.Objects) > 0 {
 			d.sender.tracker.recordAttempt(entryIndex, d.mask)
 		}
 	}
@@ -130,7 +133,7 @@ func (d *delivery) handleAcknowledgement(destinationIndex int, sealedReply []byt
 			d.sender.tracker.recordError(entryIndex, 1<<destinationIndex, err)
 		}
 		if d.onFailure != nil {
-			d.onFailure(1 << destinationIndex)
+			d.onFailure(1<<destinationIndex, err)
 		}
 	}
 }
@@ -165,7 +168,7 @@ func (d *delivery) handleDone(err error) {
 	}
 	if d.ended != nil {
 		if err != nil {
-			d.onFailure(d.mask)
+			d.onFailure(d.mask, err)
 		}
 		close(d.ended)
 	}

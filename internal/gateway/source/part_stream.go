@@ -6,60 +6,23 @@ package source
 import (
 	"context"
 	"math/bits"
-	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
+	"github.com/hopcopy/hopcopy/internal/base/bitmask"
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/dataplane/chunk"
 	"github.com/hopcopy/hopcopy/internal/dataplane/overlay"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
+	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// maxHeldPartCount bounds the open parts if a destination holds each of them in memory.
-const maxHeldPartCount = 5
-
-// A streamGate opens a further part only while no open one has a range for the overlay. A gateway therefore has as many
-// as its rate needs, which is what a crash loses.
-type streamGate struct {
-	mutex   sync.Mutex
-	changed concurrent.Signal
-	// activeCount counts the open parts that do not wait for an acknowledgement.
-	openCount, activeCount int
-}
-
-// openPart waits for the turn of a part, which starts as an active one. A maxOpenCount of zero means no limit.
-func (g *streamGate) openPart(ctx context.Context, maxOpenCount int) error {
-	for {
-		g.mutex.Lock()
-		changed := g.changed.WatchChange()
-		mayOpen := g.activeCount == 0 && (maxOpenCount == 0 || g.openCount < maxOpenCount) && ctx.Err() == nil
-		if mayOpen {
-			g.openCount++
-			g.activeCount++
-		}
-		g.mutex.Unlock()
-		if mayOpen {
-			return nil
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
-	}
-}
-
-func (g *streamGate) addCounts(openCount, activeCount int) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.openCount += openCount
-	g.activeCount += activeCount
-	g.changed.NotifyAll()
-}
+// failedPartDelay keeps a failed part open, so that a store that refuses parts quickly is not sent them at the full rate.
+const failedPartDelay = time.Second
 
 // A partStream sends one part.
 type partStream struct {
@@ -76,8 +39,6 @@ type partStream struct {
 	ended []chan struct{}
 
 	mutex sync.Mutex
-	// mask holds the destinations that have accepted every range so far. It is zero after a failed read.
-	mask uint32
 	// providerCRCs holds that of each range that has been read. Its Algorithm is nil if the source has none.
 	providerCRCs map[int]checksum.CRC
 	// acknowledgedBytes is indexed by destination.
@@ -88,31 +49,63 @@ type partStream struct {
 func (u *upload) startStream(ctx, dispatchCtx context.Context, offset units.Bytes, mask uint32, pinned *checksum.Digest,
 ) error {
 	s := u.sender
-	maxOpenCount := maxHeldPartCount
-	if s.source.layout.StreamsParts {
-		maxOpenCount = 0
-	}
-	if err := s.source.gate.openPart(dispatchCtx, maxOpenCount); err != nil {
+	gate := &s.source.gate
+	id, err := gate.openPart(dispatchCtx, mask)
+	if err != nil {
 		return err
 	}
 	p := &partStream{
 		upload: u, offset: offset, length: min(u.PartSize, u.Source.Size-offset),
-		rangeSize: s.source.layout.RangeSize(u.Source.Size), stream: chunk.Stream{ID: rand.Uint64(), PartSize: u.PartSize},
-		pinned: pinned, mask: mask, providerCRCs: map[int]checksum.CRC{},
+		rangeSize: s.source.layout.RangeSize(u.Source.Size), stream: chunk.Stream{ID: id, PartSize: u.PartSize},
+		pinned: pinned, providerCRCs: map[int]checksum.CRC{},
 		acknowledgedBytes: make([]units.Bytes, bits.Len32(mask)),
 	}
 	p.digests = make([]checksum.Digest, (p.length+p.rangeSize-1)/p.rangeSize)
 	// The next task must be at hand when another part can open.
 	s.reservation.recordDispatched(p.length)
 	s.operations.Go(func() {
-		p.sendRanges(ctx, dispatchCtx)
-		s.source.gate.addCounts(0, -1)
+		if err := p.reserveMemory(dispatchCtx, mask); err != nil {
+			s.stopDispatch(err)
+		} else {
+			p.sendRanges(ctx, dispatchCtx)
+		}
+		gate.addActiveCount(-1)
 		for _, ended := range p.ended {
 			<-ended
 		}
-		s.source.gate.addCounts(-1, 0)
-		p.finishPart(ctx)
+		stagedMask := p.finishPart(ctx)
+		if stagedMask != mask {
+			_ = concurrent.Sleep(dispatchCtx, failedPartDelay)
+		}
+		gate.closePart(id, stagedMask == mask)
 	})
+	return nil
+}
+
+// reserveMemory waits until each destination of mask that holds whole parts has the memory for this one. All parts ask
+// in the order of the destinations, so no two of them wait for each other's memory.
+func (p *partStream) reserveMemory(dispatchCtx context.Context, mask uint32) error {
+	u := p.upload
+	source := u.sender.source
+	for destinationIndex := range bitmask.IterateIndexes(mask) {
+		if storeurl.GetFeatures(source.destinations[destinationIndex].url).StreamsParts {
+			continue
+		}
+		plan := u.planChunk(1<<destinationIndex, 0)
+		d := &delivery{
+			chunkPlan: plan, binding: &p.binding, onFailure: p.dropDestinations, ended: make(chan struct{}),
+			aborted: dispatchCtx.Done(),
+			readBody: func(context.Context, *chunk.Builder) (chunk.Body, []int) {
+				reservation := &chunk.Reservation{StreamID: p.stream.ID, Length: p.length}
+				return chunk.Body{Reservation: reservation, OpenStreams: source.gate.listOpenStreams()}, plan.entryIndexes
+			},
+			applyReply: func(int, []int, *wire.DestinationReply) error { return nil },
+		}
+		if err := u.sender.startDelivery(dispatchCtx, d); err != nil {
+			return err
+		}
+		<-d.ended
+	}
 	return nil
 }
 
@@ -120,17 +113,15 @@ func (p *partStream) sendRanges(ctx, dispatchCtx context.Context) {
 	s := p.upload.sender
 	for index := range p.digests {
 		if index >= chunk.MaxOpenRangeCount {
-			s.source.gate.addCounts(0, -1)
+			s.source.gate.addActiveCount(-1)
 			<-p.ended[index-chunk.MaxOpenRangeCount]
-			s.source.gate.addCounts(0, 1)
+			s.source.gate.addActiveCount(1)
 		}
 		// A drain finishes a part that lacks no more than a chunk may hold, and gives up the others.
 		if p.length-units.Bytes(index)*p.rangeSize <= manifest.MaxWholePartBytes {
 			dispatchCtx = ctx
 		}
-		p.mutex.Lock()
-		mask := p.mask
-		p.mutex.Unlock()
+		mask := s.source.gate.getMask(p.stream.ID)
 		if mask == 0 {
 			return
 		}
@@ -155,11 +146,11 @@ func (p *partStream) planRange(index int, mask uint32) *delivery {
 			err = p.recordRead(index, providerCRC)
 		}
 		if err != nil {
-			p.dropDestinations(mask)
+			p.dropDestinations(mask, err)
 			u.sender.tracker.recordError(u.entryIndex, mask, err)
 			return chunk.Body{}, nil
 		}
-		return chunk.Body{Part: part}, plan.entryIndexes
+		return chunk.Body{Part: part, OpenStreams: u.sender.source.gate.listOpenStreams()}, plan.entryIndexes
 	}
 	applyReply := func(destinationIndex int, _ []int, _ *wire.DestinationReply) error {
 		p.mutex.Lock()
@@ -174,10 +165,8 @@ func (p *partStream) planRange(index int, mask uint32) *delivery {
 	}
 }
 
-func (p *partStream) dropDestinations(mask uint32) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.mask &^= mask
+func (p *partStream) dropDestinations(mask uint32, err error) {
+	p.upload.sender.source.gate.dropDestinations(p.stream.ID, mask, err)
 }
 
 // recordRead pins the part's checksums once all of its ranges have been read. That precedes the sealing of one of
@@ -203,8 +192,7 @@ func (p *partStream) recordRead(index int, providerCRC checksum.CRC) error {
 }
 
 // finishPart runs after all deliveries have ended. The last range is acknowledged only with the whole part.
-func (p *partStream) finishPart(ctx context.Context) {
-	var stagedMask uint32
+func (p *partStream) finishPart(ctx context.Context) (stagedMask uint32) {
 	for destinationIndex, size := range p.acknowledgedBytes {
 		if size == p.length {
 			stagedMask |= 1 << destinationIndex
@@ -213,4 +201,5 @@ func (p *partStream) finishPart(ctx context.Context) {
 		}
 	}
 	p.upload.addOpenCounts(ctx, stagedMask, -1)
+	return stagedMask
 }

@@ -28,6 +28,15 @@ type StreamedContent struct {
 	// GetChecksum returns the CRC32C. Both functions return zero before the end.
 	GetChecksum func() []byte
 	GetDigest   func() checksum.Digest
+	// recordFailure is for Request.OnStreamFailure.
+	recordFailure func(error)
+}
+
+// DescribeWrite returns the request that writes c to name.
+func (c StreamedContent) DescribeWrite(name string) Request {
+	request := CheckedContent{Length: c.Length}.DescribeWrite(name)
+	request.OnStreamFailure = c.recordFailure
+	return request
 }
 
 // HashContent computes the checksum that the provider of client expects.

@@ -7,6 +7,7 @@ import (
 	"hash"
 	"io"
 	"io/fs"
+	"sync/atomic"
 
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
@@ -23,6 +24,8 @@ type partBody struct {
 	stream store.StreamedContent
 	// cancelRequest prevents the retry of content that is corrupt.
 	cancelRequest context.CancelFunc
+	// requestErr is the last failure of a stream's request, whose retry may find the start of the stream discarded.
+	requestErr atomic.Pointer[error]
 
 	// mutex is held while a read of a stream waits.
 	mutex       concurrent.IOMutex
@@ -51,6 +54,7 @@ func (b *partBody) newReader() io.ReadSeeker { return newBlockReader(b, b.part.L
 func (b *partBody) describeStream() StreamedContent {
 	return StreamedContent{
 		Length: b.part.Length, NewReader: b.newReader,
+		recordFailure: func(err error) { b.requestErr.Store(&err) },
 		GetChecksum: func() []byte {
 			b.mutex.Lock()
 			defer b.mutex.Unlock()
@@ -117,6 +121,9 @@ func (b *partBody) Close() (err error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	err = b.err
+	if requestErr := b.requestErr.Load(); err != nil && requestErr != nil {
+		err = fmt.Errorf("%w after: %s", err, (*requestErr).Error()) // The read decides the class.
+	}
 	b.err = fs.ErrClosed
 	return err
 }

@@ -27,6 +27,10 @@ type Request struct {
 	IsSlow bool
 	// HasContent means that the server encrypts or decrypts an object.
 	HasContent bool
+	// OnStreamFailure is set if the body arrives while it is sent, and gets the error of each attempt that the server
+	// or the network has failed. Such a request takes no slot of the throttle, because the bodies of the requests that
+	// wait for one would hold the memory that its own body needs. Its sender limits the concurrency.
+	OnStreamFailure func(error)
 	// retryFee is added to each attempt that follows one that the provider may have billed.
 	retryFee units.Money
 }
@@ -184,11 +188,11 @@ func (r *Requester) selectHedgePolicy(current *attempt) *hedgePolicy {
 }
 
 // acquireSlot lets the request of a write guard use the slot of the write that waits for it.
-func (r *Requester) acquireSlot(ctx context.Context, name string, isRetry bool) (throttle.Slot, error) {
-	if ctx.Value(attemptKey{}) != nil {
+func (r *Requester) acquireSlot(ctx context.Context, request Request, isRetry bool) (throttle.Slot, error) {
+	if ctx.Value(attemptKey{}) != nil || request.OnStreamFailure != nil {
 		return throttle.Slot{}, nil
 	}
-	return r.throttle.AcquireSlot(ctx, name, isRetry)
+	return r.throttle.AcquireSlot(ctx, request.Name, isRetry)
 }
 
 // SendRequest is RunRequest for a call with a result.
@@ -210,6 +214,9 @@ func (r *Requester) RunRequest(ctx context.Context, request Request, send func(c
 			return backoff.Permanent(fmt.Errorf("%w after: %w", admissionErr, history.lastErr))
 		} else if admissionErr != nil {
 			return backoff.Permanent(admissionErr)
+		}
+		if err != nil && ctx.Err() == nil && request.OnStreamFailure != nil {
+			request.OnStreamFailure(err)
 		}
 		if history.lastErr = err; errors.Is(err, ErrHedged) {
 			history.hedgeCount++
@@ -240,7 +247,7 @@ func (r *Requester) runAttempt(
 			return nil, err
 		}
 	}
-	slot, err := r.acquireSlot(ctx, request.Name, history.lastErr != nil)
+	slot, err := r.acquireSlot(ctx, request, history.lastErr != nil)
 	if err != nil {
 		return nil, err
 	}

@@ -136,10 +136,15 @@ func isBucketIn(regionName string, locations ...*hopcopyv1.Location) bool {
 
 // ComputeMinBufferBytes returns the least chunk memory with which a gateway can serve the job.
 func (s Sizer) ComputeMinBufferBytes() units.Bytes {
-	if HasBucketDestination(s.Spec) {
-		return minBufferParts * max(s.MaxChunkBytes, manifest.MinBucketPartSize)
+	if !HasBucketDestination(s.Spec) {
+		return minBufferChunks * s.MaxChunkBytes
 	}
-	return minBufferChunks * s.MaxChunkBytes
+	partBytes := max(s.MaxChunkBytes, manifest.MinBucketPartSize)
+	if s.BufferBytes > 0 {
+		// A larger part is streamed, and a destination that holds it whole takes only as many as fit.
+		partBytes = min(partBytes, manifest.MaxWholePartBytes)
+	}
+	return minBufferParts * partBytes
 }
 
 // HasBucketDestination reports whether a destination of spec restricts the size of parts.

@@ -150,8 +150,7 @@ func (c *client) StreamPart(
 		body.Close() // The transport no longer writes to md5State.
 		return c.describeStreamedWrite(getResponse(output.ResultMetadata).Header, content, md5State)
 	}
-	request := bucket.CheckedContent{Length: content.Length}.DescribeWrite(upload.Name)
-	etag, err := c.requester.SendWrite(ctx, request, "", put)
+	etag, err := c.requester.SendWrite(ctx, content.DescribeWrite(upload.Name), "", put)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,11 @@
+# Bug 505: held parts exceeded the gateway's buffer
+
+**Found by** a model's reading of the design, and then its test: with one object of 4.9 TB, four source VMs and `--gateway-buffer 512MiB`, an Azure gateway passed 8.6 GB.
+
+**Cause.** The destination allocated each part without a limit, and only each source limited itself, to five. The coordinator also raised the operator's buffer to 16 whole parts.
+
+**Fix.** By [the rule](streamed-parts.md#memory-slots-and-timeouts), a part reserves memory before its ranges are sent. The first version still reached 4,119 MiB, which exposed the second cause: its buffer had been raised to 8 GiB. A set buffer is now raised to at most 16 times 64 MiB.
+
+**Cost.** One round trip for each part and each destination that holds it, and a new kind of chunk. A buffer that holds few parts lowers the rate. A part above half of the buffer is held alone, and so can exceed it.
+
+**Tests.** `TestHeldPartWaitsForMemoryWithoutATimeout`, `TestHeldPartsAreSentOnlyOnceEachDestinationHasMemory`, `TestStreamedPartsDoNotRaiseTheOperatorsBuffer`.
