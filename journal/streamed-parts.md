@@ -58,6 +58,9 @@ The rule is that **a stream waits for a resource only while it holds none that o
 The rejected options were reasoned about, not built. The first list had IDs only. It would have renewed forever a stream that one destination can no longer finish
 while the source waits for that destination's later ranges, so each entry has its destinations.
 
+One run of 30 s each, side by side on an overloaded machine, with an object of 1 TB and the default buffers: 2.12 Gbps before and 2.03 after to S3,
+and 0.89 and 0.97 to S3, Cloud Storage and Azure together. The cores limited all four, so they show only that there is no large loss.
+
 ## Limits
 
 - Ranges are discarded once they are written, so a request that fails after its first range has the source send the part again. `bytes_resent` does not count that.
