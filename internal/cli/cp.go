@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
@@ -46,17 +48,17 @@ func newCopyCommand(options *globalOptions) *cobra.Command {
 	constraints := addConstraintFlags(command)
 	selected := addSelectionFlags(command)
 	scheduling := addSchedulingFlags(command)
+	watching := addWatchFlags(command)
 	delivery := addDeliveryFlags(command)
 	suppliers := addSupplierFlag(command)
-	deliveryFile := addDeliveryFileFlag(command)
-	watching := addWatchFlags(command)
+	deliveryFile := addDeliveryFileFlag(command, watching.files)
 	detach := command.Flags().Bool("detach", false, "submit the job to a running cluster and return")
 	command.Flags().BoolP("yes", "y", false, "rent VMs without asking first")
 	dryRun := command.Flags().Bool("dry-run", false, "list, compare and quote without copying")
 	assumeCompression := command.Flags().Bool("assume-compression", false,
 		"admit a job that fits its cap only if it compresses as its sample does; it may pause")
 	access := addSourceFlags(command)
-	command.RunE = func(command *cobra.Command, arguments []string) error {
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		spec, err := constraints.buildSpec(command)
 		if err != nil {
 			return err
@@ -69,22 +71,29 @@ func newCopyCommand(options *globalOptions) *cobra.Command {
 		if err != nil {
 			return wrapExitCode(exitUsage, err)
 		}
+		if isWatching {
+			defer func() { err = watching.reviseExitCode(err) }()
+		}
 		locations := deliveryFile.listLocations(arguments)
 		if err := options.resolveLocations(command.Context(), spec, locations, access); err != nil {
+			return wrapExitCode(exitUsage, err)
+		}
+		lookupErrors := options.lookupDestinationRegions(command.Context(), spec)
+		if err := cmp.Or(lookupErrors...); err != nil && (!isWatching || !slices.Contains(lookupErrors, nil)) {
 			return wrapExitCode(exitUsage, err)
 		}
 		deliveryFile.applyPartners(spec)
 		if err := suppliers.applyFlag(spec, command.ErrOrStderr()); err != nil {
 			return wrapExitCode(exitUsage, err)
 		}
-		if err := delivery.applyFlags(command.Context(), spec); err != nil {
-			return wrapExitCode(exitUsage, err)
-		}
-		if err := options.validateLocalJob(command, spec, *detach); err != nil {
+		if err := delivery.applyFlags(command.Context(), spec, watching.files); err != nil {
 			return wrapExitCode(exitUsage, err)
 		}
 		if isWatching {
-			return options.runWatch(command, spec, watching)
+			return options.runWatch(command, spec, watching, lookupErrors)
+		}
+		if err := options.validateLocalJob(command, spec, *detach); err != nil {
+			return wrapExitCode(exitUsage, err)
 		}
 		if err := options.checkStoresWithinCap(command, spec); err != nil {
 			return wrapExitCode(exitUsage, err)

@@ -62,7 +62,7 @@ func addDeliveryFlags(command *cobra.Command) *deliveryFlags {
 }
 
 // applyFlags requires the selection and the destinations of spec.
-func (f *deliveryFlags) applyFlags(ctx context.Context, spec *hopcopyv1.JobSpec) error {
+func (f *deliveryFlags) applyFlags(ctx context.Context, spec *hopcopyv1.JobSpec, files changeDetector) error {
 	spec.Selection.DeliverOnce = f.deliversOnce
 	spec.Selection.DeleteRemoved = f.deletesRemoved
 	spec.Selection.DeleteExcluded = f.deletesExcluded
@@ -83,7 +83,7 @@ func (f *deliveryFlags) applyFlags(ctx context.Context, spec *hopcopyv1.JobSpec)
 		}
 	}
 	for _, filter := range f.filters {
-		if err := applyDestinationFilter(ctx, spec.Destinations, filter); err != nil {
+		if err := applyDestinationFilter(ctx, spec.Destinations, filter, files); err != nil {
 			return fmt.Errorf("--destination-filter %s: %w", filter, err)
 		}
 	}
@@ -119,7 +119,12 @@ func allowWithdrawnKeys(destinations []*hopcopyv1.Location, target string) error
 		target, len(destinations))
 }
 
-func applyDestinationFilter(ctx context.Context, destinations []*hopcopyv1.Location, filter string) error {
+func applyDestinationFilter(
+	ctx context.Context,
+	destinations []*hopcopyv1.Location,
+	filter string,
+	files changeDetector,
+) error {
 	numberText, path, _ := strings.Cut(filter, "=")
 	number, err := strconv.Atoi(numberText)
 	if err != nil || number < 1 || number > len(destinations) || path == "" {
@@ -129,6 +134,7 @@ func applyDestinationFilter(ctx context.Context, destinations []*hopcopyv1.Locat
 	if len(destination.Rules) > 0 {
 		return fmt.Errorf("destination %d already has a filter; concatenate the files", number)
 	}
+	files.recordFile(path)
 	parsed, err := runInterruptibly(ctx, func() (*hopcopyv1.Selection, error) {
 		file, err := os.Open(path)
 		if err != nil {

@@ -15,15 +15,16 @@ import (
 
 // deliveryFileFlag holds the file of --delivery, once readArguments has run.
 type deliveryFileFlag struct {
-	path string
+	path  string
+	files changeDetector
 	// file is nil without the flag.
 	file *deliveryfile.File
 }
 
 // addDeliveryFileFlag makes command read the file while it checks its arguments. That precedes the settings of the
 // environment and the checks of required flags, so every flag works in the file as on the command line.
-func addDeliveryFileFlag(command *cobra.Command) *deliveryFileFlag {
-	f := &deliveryFileFlag{}
+func addDeliveryFileFlag(command *cobra.Command, files changeDetector) *deliveryFileFlag {
+	f := &deliveryFileFlag{files: files}
 	command.Flags().StringVar(&f.path, "delivery", "",
 		"take the source, the named partners with their filters, and any other flag from this TOML `file`")
 	command.Args = f.readArguments
@@ -38,6 +39,7 @@ func (f *deliveryFileFlag) readArguments(command *cobra.Command, arguments []str
 	case len(arguments) > 0 || flags.Changed("destination-filter"):
 		return errors.New("--delivery takes no SOURCE, DESTINATION or --destination-filter, because its file has those")
 	}
+	f.files.recordFile(f.path)
 	f.file, err = runInterruptibly(command.Context(), func() (*deliveryfile.File, error) {
 		input, err := openInput(f.path, command.InOrStdin())
 		if err != nil {

@@ -2,23 +2,23 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"os"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
+	"google.golang.org/protobuf/proto"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/cli/report"
+	"github.com/hopcopy/hopcopy/internal/client"
 	"github.com/hopcopy/hopcopy/internal/job/delivered"
 	"github.com/hopcopy/hopcopy/internal/job/remote"
 	"github.com/hopcopy/hopcopy/internal/job/selection"
+	jobspec "github.com/hopcopy/hopcopy/internal/job/spec"
 	"github.com/hopcopy/hopcopy/internal/localcloud"
 	"github.com/hopcopy/hopcopy/internal/store/backend"
 	"github.com/hopcopy/hopcopy/internal/watch"
@@ -34,10 +34,12 @@ const (
 type watchFlags struct {
 	interval time.Duration
 	maxDepth int
+	// files holds the delivery file and the filter files.
+	files changeDetector
 }
 
 func addWatchFlags(command *cobra.Command) *watchFlags {
-	f := &watchFlags{}
+	f := &watchFlags{files: changeDetector{}}
 	addDurationFlag(command.Flags(), &f.interval, "watch",
 		"keep running, poll at this `interval`, and deliver each directory once it has its --publish-last sentinel; "+
 			"needs a monthly budget, and --max-cost caps each job; 0 runs one job")
@@ -68,8 +70,43 @@ func (f *watchFlags) applyFlags(command *cobra.Command, spec *hopcopyv1.JobSpec)
 	return true, nil
 }
 
-// runWatch returns when the command is interrupted. spec is valid.
-func (o *globalOptions) runWatch(command *cobra.Command, spec *hopcopyv1.JobSpec, flags *watchFlags) error {
+// A storeAccessError is the failure of a request to a store, or of the load of its credentials.
+type storeAccessError struct{ error }
+
+func (e storeAccessError) Unwrap() error { return e.error }
+
+// reviseExitCode reserves exitUsage, after which systemd does not restart a watch, for input that needs an edit.
+func (f *watchFlags) reviseExitCode(err error) error {
+	_, isAccessError := errors.AsType[storeAccessError](err)
+	if isAccessError || errors.Is(err, client.ErrOtherRelease) || f.files.findChangedFile() != "" {
+		return wrapExitCode(exitFailed, err)
+	}
+	return err
+}
+
+// omitUnresolvedDestinations returns a copy of spec that shares its source, and its destinations with a nil lookup error.
+func omitUnresolvedDestinations(spec *hopcopyv1.JobSpec, lookupErrors []error) *hopcopyv1.JobSpec {
+	resolved := proto.CloneOf(spec)
+	resolved.Source, resolved.Destinations = spec.GetSource(), nil
+	for index, destination := range spec.GetDestinations() {
+		if lookupErrors[index] == nil {
+			resolved.Destinations = append(resolved.Destinations, destination)
+		}
+	}
+	return resolved
+}
+
+// runWatch returns when the command is interrupted. lookupErrors is the result of lookupDestinationRegions.
+func (o *globalOptions) runWatch(
+	command *cobra.Command,
+	spec *hopcopyv1.JobSpec,
+	flags *watchFlags,
+	lookupErrors []error,
+) error {
+	resolved := omitUnresolvedDestinations(spec, lookupErrors)
+	if err := o.validateLocalJob(command, resolved, false); err != nil {
+		return wrapExitCode(exitUsage, err)
+	}
 	// No cluster has validated spec if it is remote.
 	if err := cmp.Or(selection.Validate(spec.GetSelection()), selection.ValidateDelivery(spec)); err != nil {
 		return wrapExitCode(exitUsage, err)
@@ -86,9 +123,17 @@ func (o *globalOptions) runWatch(command *cobra.Command, spec *hopcopyv1.JobSpec
 	if o.order.Spec = spec; o.rented != nil && o.needsConfirmation(command) {
 		return wrapExitCode(exitUsage, errors.New("--watch rents VMs without asking; confirm that with --yes"))
 	}
-	config.FindChangedFile = newChangeDetector(command)
+	config.FindChangedFile = flags.files.findChangedFile
+	config.LookupRegion = func(ctx context.Context, location *hopcopyv1.Location) error {
+		return jobspec.LookupRegion(ctx, location, o.getRemotes())
+	}
+	for index, err := range lookupErrors {
+		if err != nil {
+			config.Log("Warning: %s gets nothing until its region is known: %v", spec.FormatDestination(index), err)
+		}
+	}
 	// One partner's store must not keep the others waiting. The gateways of each job repeat the checks.
-	if err := o.checkStoresWithinCap(command, spec); err != nil {
+	if err := o.checkStoresWithinCap(command, resolved); err != nil {
 		config.Log("Warning: %v", err)
 	}
 	options := remote.ExtractOptions(spec.GetSource())
@@ -98,7 +143,7 @@ func (o *globalOptions) runWatch(command *cobra.Command, spec *hopcopyv1.JobSpec
 	}
 	var err error
 	if config.Source, err = backend.Open(command.Context(), spec.GetSource().GetUrl(), options); err != nil {
-		return wrapExitCode(exitUsage, fmt.Errorf("--watch lists the source from this machine: %w", err))
+		return storeAccessError{fmt.Errorf("--watch lists the source from this machine: %w", err)}
 	}
 	defer config.Source.Close()
 	if o.rented != nil {
@@ -132,29 +177,4 @@ func (o *globalOptions) runWatch(command *cobra.Command, spec *hopcopyv1.JobSpec
 	// This session keeps a temporary cluster running between the jobs.
 	isOwnJob := func(job *hopcopyv1.Job) bool { return delivered.IsWatchJob(job, spec) }
 	return o.runWithConnection(command, localcloud.PurposeRunJobs, isOwnJob, run)
-}
-
-// newChangeDetector returns a watch.Config.FindChangedFile for the delivery file and the filter files.
-func newChangeDetector(command *cobra.Command) func() string {
-	paths := []string{command.Flags().Lookup("delivery").Value.String()}
-	for _, argument := range command.Flags().Lookup("destination-filter").Value.(pflag.SliceValue).GetSlice() {
-		_, path, _ := strings.Cut(argument, "=")
-		paths = append(paths, path)
-	}
-	initial := map[string]fs.FileInfo{}
-	for _, path := range paths {
-		if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() {
-			initial[path] = info
-		}
-	}
-	return func() string {
-		for path, info := range initial {
-			current, err := os.Stat(path)
-			if err != nil || !os.SameFile(current, info) || !current.ModTime().Equal(info.ModTime()) ||
-				current.Size() != info.Size() {
-				return path
-			}
-		}
-		return ""
-	}
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -65,6 +66,7 @@ func (f *sourceFlags) applyFlags(source *hopcopyv1.Location) {
 }
 
 // resolveLocations sets the source and the destinations of spec, which has its selection, from the arguments of cp.
+// It asks no destination for its region.
 func (o *remoteOptions) resolveLocations(ctx context.Context, spec *hopcopyv1.JobSpec, arguments []string,
 	access *sourceFlags,
 ) (err error) {
@@ -87,12 +89,7 @@ func (o *remoteOptions) resolveLocations(ctx context.Context, spec *hopcopyv1.Jo
 		}
 	}
 	if err := jobspec.LookupRegion(ctx, spec.Source, o.getRemotes()); err != nil {
-		return jobspec.SuggestSourceOptions(spec.Source, err)
-	}
-	for _, destination := range spec.Destinations {
-		if err := jobspec.LookupRegion(ctx, destination, o.getRemotes()); err != nil {
-			return err
-		}
+		return storeAccessError{jobspec.SuggestSourceOptions(spec.Source, err)}
 	}
 	spec.Selection.WrittenSourcePath, err = jobspec.ParseWrittenPath(arguments[0])
 	switch {
@@ -103,6 +100,21 @@ func (o *remoteOptions) resolveLocations(ctx context.Context, spec *hopcopyv1.Jo
 	}
 	jobspec.SelectRemoteSingleObject(ctx, spec, o.getRemotes())
 	return nil
+}
+
+// lookupDestinationRegions returns the error of each destination, which then has no region.
+func (o *remoteOptions) lookupDestinationRegions(ctx context.Context, spec *hopcopyv1.JobSpec) []error {
+	errs := make([]error, len(spec.GetDestinations()))
+	var lookups sync.WaitGroup
+	for index, destination := range spec.GetDestinations() {
+		lookups.Go(func() {
+			if err := jobspec.LookupRegion(ctx, destination, o.getRemotes()); err != nil {
+				errs[index] = storeAccessError{err}
+			}
+		})
+	}
+	lookups.Wait()
+	return errs
 }
 
 // isReachable reports whether this machine opens location as the job's gateways will.

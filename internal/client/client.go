@@ -32,7 +32,8 @@ const (
 	maxRetryDelay = 15 * time.Millisecond
 )
 
-var errOtherRelease = errors.New("the cluster runs another release")
+// ErrOtherRelease means that the coordinator has another wire version than the client.
+var ErrOtherRelease = errors.New("the cluster runs another release")
 
 // Client is a job API client that retries on the other coordinators. Every call of the API is idempotent.
 type Client struct {
@@ -99,7 +100,7 @@ func (c *Client) Do(request *http.Request) (*http.Response, error) {
 	return c.transport.RoundTrip(request)
 }
 
-// checkRelease returns errOtherRelease unless the coordinator at address has this wire version. It precedes each call,
+// checkRelease returns ErrOtherRelease unless the coordinator at address has this wire version. It precedes each call,
 // because another release could apply the call with another meaning.
 func (c *Client) checkRelease(ctx context.Context, address string) error {
 	header, _, err := c.fetchHealthCheck(ctx, address, "/healthz")
@@ -108,7 +109,7 @@ func (c *Client) checkRelease(ctx context.Context, address string) error {
 	}
 	if err := wire.CheckVersionHeader(header, "coordinator", "client"); err != nil {
 		return connect.NewError(connect.CodeInvalidArgument,
-			fmt.Errorf("%w: %w, or restart a local cluster with 'hopcopy cluster down'", errOtherRelease, err))
+			fmt.Errorf("%w: %w, or restart a local cluster with 'hopcopy cluster down'", ErrOtherRelease, err))
 	}
 	return nil
 }
@@ -155,7 +156,7 @@ func (c *Client) retryUntilLeaderAnswers(next connect.UnaryFunc) connect.UnaryFu
 			stopWatching()
 			cancel()
 			switch {
-			case errors.Is(err, errOtherRelease):
+			case errors.Is(err, ErrOtherRelease):
 				return nil, err
 			case pki.IsForeignCluster(err) && !c.hasAnswered.Load():
 				return nil, fmt.Errorf("the credentials are not of the cluster at %s: %w", c.GetLeaderAddress(), err)

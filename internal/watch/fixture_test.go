@@ -75,6 +75,7 @@ type fixture struct {
 	available      units.Money
 	jobs           []*hopcopyv1.Job
 	stateReadCount int
+	answersLookups bool
 	// submissions holds each submit as "DIRECTORIES to PARTNERS".
 	submissions, log []string
 	stopWatch        func() Summary
@@ -120,9 +121,10 @@ func (f *fixture) restartWatch() {
 		Region: profile.Region{MaxVMs: 1, VMEgress: 1, VMIngress: 1, VMPrice: 3.6},
 		Link:   profile.Link{RatePerVM: 1, Price: 1e5},
 	}.BuildProfile()
+	spec := proto.CloneOf(f.spec)
 	config := Config{
-		Spec: proto.CloneOf(f.spec), Cluster: watchClient{f, proto.CloneOf(f.spec)}, Source: f.source, Profile: network,
-		Interval: testInterval, MaxDepth: 2,
+		Spec: spec, Cluster: watchClient{f, spec}, Source: f.source, Profile: network,
+		Interval: testInterval, MaxDepth: 2, LookupRegion: f.lookupRegion,
 		Log: func(format string, arguments ...any) {
 			f.update(func() { f.log = append(f.log, fmt.Sprintf(format, arguments...)) })
 		},
@@ -143,6 +145,16 @@ func (f *fixture) restartWatch() {
 	synctest.Wait()
 }
 
+func (f *fixture) lookupRegion(_ context.Context, location *hopcopyv1.Location) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if !f.answersLookups {
+		return store.ErrUnavailable
+	}
+	location.Region = "west"
+	return nil
+}
+
 func (f *fixture) update(change func()) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -160,7 +172,8 @@ func (f *fixture) takeSubmissions(duration time.Duration) (taken []string) {
 
 func (f *fixture) requireSubmissions(duration time.Duration, expected ...string) {
 	f.t.Helper()
-	require.Equal(f.t, expected, f.takeSubmissions(duration), "%s", strings.Join(f.log, "\n"))
+	actual := f.takeSubmissions(duration)
+	f.update(func() { require.Equal(f.t, expected, actual, "%s", strings.Join(f.log, "\n")) })
 }
 
 // A watchClient is the Cluster of one watch.

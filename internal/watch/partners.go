@@ -88,8 +88,12 @@ func (p *partners) sharesList(job *hopcopyv1.JobSpec) bool {
 }
 
 func isSameDestination(a, b *hopcopyv1.Location) bool {
-	return a.GetRegion() == b.GetRegion() && storeurl.IsSameLocation(a.GetUrl(), b.GetUrl()) &&
-		!identity.HaveDifferentEndpoints(a, b)
+	return a.GetRegion() == b.GetRegion() && hasSameURL(a, b)
+}
+
+// hasSameURL also compares the endpoints.
+func hasSameURL(a, b *hopcopyv1.Location) bool {
+	return storeurl.IsSameLocation(a.GetUrl(), b.GetUrl()) && !identity.HaveDifferentEndpoints(a, b)
 }
 
 // convertMask returns the destinations of the watch that are among those of job which jobMask selects.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/base/bitmask"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/job/delivered"
 )
@@ -59,6 +60,10 @@ func (w *watcher) applyOutcome(stopped outcome) {
 	w.batches = slices.DeleteFunc(w.batches, func(other *batch) bool { return other == b })
 	if job.GetStopCause() == "filter_change" && !b.isOutdated {
 		w.refusal = fmt.Errorf("%w: %s has failed: %s", ErrFiltersRefused, job.GetId(), job.GetReason())
+		for index := range bitmask.IterateIndexes(w.computeUnresolvedMask()) {
+			w.refusal = fmt.Errorf("%w; %s counts as another destination unless you declare its region",
+				w.refusal, w.Spec.FormatDestination(index))
+		}
 	} else if b.mask &^= deliveredMask; b.mask != 0 && !b.isOutdated {
 		w.retryBatch(b, job)
 	}

@@ -46,7 +46,8 @@ type Cluster interface {
 
 // Config describes a watch.
 type Config struct {
-	// Spec is valid, and names no directory.
+	// Spec is valid, except that a destination may lack its region, and names no directory.
+	// Run sets those regions between its calls of Cluster.ReadState, which must use the same Spec.
 	Spec    *hopcopyv1.JobSpec
 	Cluster Cluster
 	Source  store.Store
@@ -57,6 +58,8 @@ type Config struct {
 	MaxDepth int
 	// FindChangedFile, if set, returns a file behind Spec that has changed since the start, or "".
 	FindChangedFile func() string
+	// LookupRegion sets the region of a destination that lacks it. Its calls are concurrent.
+	LookupRegion func(context.Context, *hopcopyv1.Location) error
 	// Log prints one line.
 	Log func(format string, arguments ...any)
 }
@@ -100,8 +103,10 @@ type watcher struct {
 	// batches holds all complete directories that are known to be undelivered, oldest first.
 	batches  []*batch
 	outcomes chan outcome
-	calls    sync.WaitGroup
-	summary  Summary
+	// foundRegions has room for one element per destination.
+	foundRegions chan foundRegion
+	calls        sync.WaitGroup
+	summary      Summary
 }
 
 // Run polls until ctx ends, and leaves its active jobs running. Only an error of the first poll, ErrSettingsChanged
@@ -116,6 +121,9 @@ func Run(ctx context.Context, config Config) (Summary, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer w.calls.Wait()
 	defer cancel()
+	w.isolateOpenFailures()
+	w.foundRegions = make(chan foundRegion, len(w.filters))
+	w.startRegionLookups(ctx)
 	ticker := time.NewTicker(config.Interval)
 	defer ticker.Stop()
 	startTime := time.Now()
@@ -147,6 +155,8 @@ func (w *watcher) waitForPoll(ctx context.Context, ticks <-chan time.Time) bool 
 	select {
 	case <-ctx.Done():
 	case <-ticks:
+	case found := <-w.foundRegions:
+		w.setRegion(found)
 	case stopped := <-w.outcomes:
 		w.applyOutcome(stopped)
 	}
@@ -195,6 +205,9 @@ func (w *watcher) readState(ctx context.Context) error {
 		return err
 	} else if state.GetMonthlyBudgetNanodollars() == 0 {
 		return ErrNoBudget
+	}
+	if w.adoptRegions(state.GetUnfinishedJobs()) {
+		return w.readState(ctx) // The records of a destination depend on its region.
 	}
 	w.detectOtherFilters(state)
 	w.adoptJobs(state.GetUnfinishedJobs())
@@ -269,19 +282,19 @@ func (w *watcher) adoptJobs(unfinished []*hopcopyv1.Job) {
 // A coverage holds, by directory, the destinations that have it, and those for which a batch has it.
 type coverage struct {
 	delivered, batched map[string]uint32
-	// supersededMask counts as covered in every directory.
-	supersededMask uint32
+	// suspendedMask counts as covered in every directory.
+	suspendedMask uint32
 }
 
 func (c coverage) getMask(directory string) uint32 {
-	return c.delivered[directory] | c.batched[directory] | c.supersededMask
+	return c.delivered[directory] | c.batched[directory] | c.suspendedMask
 }
 
 func (w *watcher) listCoveredMasks() coverage {
 	covered := coverage{
-		delivered:      w.state.GetDeliveredMasks(),
-		batched:        map[string]uint32{},
-		supersededMask: w.supersededMask,
+		delivered:     w.state.GetDeliveredMasks(),
+		batched:       map[string]uint32{},
+		suspendedMask: w.supersededMask | w.computeUnresolvedMask(),
 	}
 	for _, b := range w.batches {
 		for _, directory := range b.directories {
