@@ -34,7 +34,8 @@ func (c *Config) checkWholeListing(ctx context.Context) (err error) {
 	if err := c.checkDestinationRules(); err != nil || !c.options.DeletesRemoved {
 		return err
 	}
-	hasFile := c.hasFile.Load() || c.options.DeletesExcluded // A destination may lose all of its share.
+	// A destination may lose all of its share, and a run, whose sentinel proves the mount, may have none.
+	hasFile := c.hasFile.Load() || c.options.DeletesExcluded || c.selection.GetRequiresSentinels()
 	if hasFile {
 		hasFile, err = containsFile(ctx, c.Source)
 	}
