@@ -14,7 +14,7 @@
 
 The listing records the nested roots, because a lookup for each directory of each written key could double a job's reads.
 
-- **Cost.** A job for directories waits for a nested job of the same tree, and reads the marker once more. Each gateway of a destination that was not empty makes one more list request, and two reads for each directory above it whose path corresponds to one above the source. A missing marker costs one more read.
+- **Cost.** A job for directories waits for a nested job of the same tree, and reads the marker once more. Each gateway of a destination that was not empty makes one more list request, and two reads for each directory above it whose path corresponds to one above the source. Each read of a root's last job has one more request. These overlap other requests, after a first version had exceeded the limit on sequential ones.
 - **What remains.** The marker of another source is left alone, as is one that the credentials may not change, with a warning. No writer fences the restoration; it is undone if a writer appears in the check that follows it.
 - **Wrong guess.** The first version suspended for publications and deletions. The stricter oracle found the withdrawal of a sentinel.
 - **Tests.** The oracle's "change under the marker" now covers other roots, and it checks `is_complete`. `markers-of-other-roots-are-suspended-and-restored.history`, `job-for-directories-waits-for-a-nested-root.history`, `job-that-ends-beside-a-writer-has-no-marker.history`.

@@ -66,6 +66,8 @@ type Destination struct {
 	markerSuspender   markerSuspender
 	// recordedNestedRoots has a key for each file that recordNestedRoot has written.
 	recordedNestedRoots sync.Map
+	// markerPass is the last pass in which this gateway has written or found the marker of a shared root.
+	markerPass atomic.Uint32
 	// hasNestedRoot and hasEnclosingRoot are the parts of the result of hasOtherRoots.
 	hasNestedRoot    atomic.Bool
 	hasEnclosingRoot atomic.Pointer[bool]
@@ -112,6 +114,7 @@ func New(config Config) (*Destination, error) {
 	d.writers = &writerProvider{
 		destinationLocker: destinationLocker{config: config, origin: describeOrigin(config)},
 		getTopology:       d.tokens.getTopology,
+		findOtherMarkers:  d.findOtherMarkers,
 	}
 	d.intents = receipt.NewIntentLog(func(ctx context.Context, name string, content []byte) error {
 		return d.writers.useWriter(ctx, func(writer store.Writer) error { return writer.WriteMetadata(ctx, name, content) })

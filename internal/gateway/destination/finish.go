@@ -51,8 +51,8 @@ type finisher struct {
 	writer *scopedWriter
 	// completion is set once this pass has completed the job's range.
 	completion *receipt.Marker
-	// nestedRoots is set by readNestedRoots.
-	nestedRoots []otherRoot
+	// nestedRoots is set by readNestedRoots, and enclosingRoots by readEnclosingMarkers.
+	nestedRoots, enclosingRoots []otherRoot
 	// release is set by prepareRelease.
 	release store.PreparedChange
 

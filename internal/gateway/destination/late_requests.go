@@ -24,6 +24,7 @@ func (f *finisher) checkLateRequests(ctx context.Context) error {
 	err = pipeline.RunTogether(
 		func() error { return classifyRewrite(checker.CheckLateRequests(ctx, "")) },
 		func() error { return checkRoots(f.listEnclosingRoots()) },
+		func() error { return f.readEnclosingMarkers(ctx) }, // Its latency would otherwise follow the marker.
 		func() (err error) {
 			nested, err = f.readNestedRoots(ctx)
 			return err

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
@@ -47,6 +49,51 @@ func (d *Destination) useSuspension(
 	})
 }
 
+// otherMarkers holds the roots whose markers one pass may have to suspend.
+type otherMarkers struct {
+	pass           uint32
+	enclosingRoots []otherRoot
+	nestedNames    map[string]bool
+}
+
+func (d *Destination) findOtherMarkers(ctx context.Context, owner *receipt.Owner) (found otherMarkers, err error) {
+	found.pass = d.tokens.getTopology().GetPass()
+	err = pipeline.RunTogether(func() (err error) {
+		found.enclosingRoots, err = d.findEnclosingMarkers(ctx)
+		return err
+	}, func() (err error) {
+		found.nestedNames, err = d.listNestedRoots(ctx, owner)
+		return err
+	})
+	return found, err
+}
+
+// findEnclosingMarkers returns the enclosing roots that have a marker to suspend or restore. The result is not nil.
+func (d *Destination) findEnclosingMarkers(ctx context.Context) ([]otherRoot, error) {
+	roots := []otherRoot{}
+	for _, root := range d.listEnclosingRoots() {
+		err := d.useSuspension(ctx, root, func(suspension receipt.Suspension, ctx context.Context) error {
+			marker, err := suspension.FindMarker(ctx)
+			if marker != nil {
+				roots = append(roots, root)
+			}
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return roots, nil
+}
+
+// readEnclosingMarkers is findEnclosingMarkers, once for each task.
+func (f *finisher) readEnclosingMarkers(ctx context.Context) (err error) {
+	if f.enclosingRoots == nil {
+		f.enclosingRoots, err = f.findEnclosingMarkers(ctx)
+	}
+	return err
+}
+
 // suspendOtherMarkers precedes each change of key.
 func (d *Destination) suspendOtherMarkers(ctx context.Context, pass *wire.Pass, key string) error {
 	s := &d.markerSuspender
@@ -57,14 +104,18 @@ func (d *Destination) suspendOtherMarkers(ctx context.Context, pass *wire.Pass, 
 		if err != nil {
 			return err
 		}
-		for _, root := range d.listEnclosingRoots() {
+		found := writer.otherMarkers
+		if found.pass != pass.GetNumber() {
+			if found, err = d.findOtherMarkers(ctx, writer.owner); err != nil {
+				return err
+			}
+		}
+		for _, root := range found.enclosingRoots {
 			if err := d.useSuspension(ctx, root, receipt.Suspension.SuspendMarker); err != nil {
 				return err
 			}
 		}
-		if s.pendingNames, err = d.listNestedRoots(ctx, writer.owner); err != nil {
-			return err
-		}
+		s.pendingNames = maps.Clone(found.nestedNames)
 		s.pass = pass.GetNumber()
 	}
 	if len(s.pendingNames) == 0 {
@@ -94,10 +145,13 @@ func (d *Destination) suspendForRemovals(ctx context.Context, pass *wire.Pass, e
 // restoreOtherMarkers follows the job's completion, and precedes the deletion of its working files.
 func (f *finisher) restoreOtherMarkers(ctx context.Context) error {
 	nested, err := f.readNestedRoots(ctx)
+	if err == nil {
+		err = f.readEnclosingMarkers(ctx)
+	}
 	if err != nil {
 		return err
 	}
-	roots := append(f.listEnclosingRoots(), nested...)
+	roots := slices.Concat(f.enclosingRoots, nested)
 	return pipeline.RunEach(ctx, pipeline.StreamSlice(roots), lookupConcurrency,
 		func(ctx context.Context, root otherRoot) error {
 			return f.useSuspension(ctx, root, receipt.Suspension.RestoreMarker)

@@ -72,6 +72,7 @@ func (f *finisher) endRangeClaim(ctx context.Context) error {
 	}
 	if f.task.GetComplete() {
 		closer.completion = f.completion
+		closer.recordMarker = func() { f.markerPass.Store(f.pass.GetNumber()) }
 	}
 	if err := closer.closeRoot(ctx); err != nil || !closer.isReleasing {
 		return err
@@ -81,7 +82,8 @@ func (f *finisher) endRangeClaim(ctx context.Context) error {
 
 // IsMarkerWithheld reports whether the root has no marker, although the job has completed its directories.
 func (d *Destination) IsMarkerWithheld(ctx context.Context) (bool, error) {
-	if d.writers.isWholeRoot() || d.config.Assignment.GetSpec().GetDryRun() {
+	if d.writers.isWholeRoot() || d.config.Assignment.GetSpec().GetDryRun() ||
+		d.markerPass.Load() == d.tokens.getTopology().GetPass() {
 		return false, nil
 	}
 	target, err := d.config.GetStore()
@@ -120,8 +122,10 @@ type rootCloser struct {
 	// writer changes the files of the job's own claim.
 	writer store.MetadataWriter
 	// completion is nil unless the job has completed its range.
-	completion  *receipt.Marker
-	isReleasing bool
+	completion *receipt.Marker
+	// recordMarker is set with completion, and is called once the root has a marker.
+	recordMarker func()
+	isReleasing  bool
 	// removeProbes may be nil.
 	removeProbes func(context.Context)
 }
@@ -176,7 +180,13 @@ func (c rootCloser) attemptClose(ctx context.Context, flag receipt.RangeFlag, wr
 	}
 	isLastOwner := c.isReleasing && !hasOwner
 	var deleteRecord store.PreparedChange
-	err = pipeline.RunTogether(func() error { return c.writeRootMarker(ctx, writer) }, func() (err error) {
+	err = pipeline.RunTogether(func() error {
+		err := c.writeRootMarker(ctx, writer)
+		if err == nil && c.completion != nil {
+			c.recordMarker()
+		}
+		return err
+	}, func() (err error) {
 		if isLastOwner {
 			deleteRecord, err = c.prepareRecordDeletion(ctx, writer)
 		}

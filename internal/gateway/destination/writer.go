@@ -26,7 +26,8 @@ var errReleased = fmt.Errorf("%w: the job has released the destination", store.E
 // are fenced, and the completion marker is deleted.
 type writerProvider struct {
 	destinationLocker
-	getTopology func() *wire.Topology
+	getTopology      func() *wire.Topology
+	findOtherMarkers func(context.Context, *receipt.Owner) (otherMarkers, error)
 	// heldPass is the last pass in which this gateway has used the claim, and lostPass the last that has replaced it.
 	heldPass, lostPass atomic.Uint32
 
@@ -47,6 +48,8 @@ type scopedWriter struct {
 	scopeID          string
 	isFenced         map[string]bool
 	hasDeletedMarker bool
+	// otherMarkers is set with hasDeletedMarker, whose requests it overlaps.
+	otherMarkers otherMarkers
 }
 
 // fenceConcurrency keeps the loss of many gateways from blocking the survivors' writes for as many store latencies.
@@ -132,7 +135,12 @@ func (p *writerProvider) prepareWrite(ctx context.Context) (*scopedWriter, error
 	if err == nil && !p.current.hasDeletedMarker {
 		var target store.Store
 		if target, err = p.config.GetStore(); err == nil {
-			err = announceChange(ctx, target, p.current.Writer, p.current.owner)
+			writer := p.current
+			err = pipeline.RunTogether(func() error { return announceChange(ctx, target, writer.Writer, writer.owner) },
+				func() (err error) {
+					writer.otherMarkers, err = p.findOtherMarkers(ctx, writer.owner)
+					return err
+				})
 		}
 		p.current.hasDeletedMarker = err == nil
 	}

@@ -15,7 +15,7 @@ type JobHistory struct {
 	marker       *Marker
 	isUnreadable bool
 	unfinished   []Delivery
-	// suspended is the suspended marker. It is read only if there is no marker.
+	// suspended is the suspended marker. It counts only if there is no marker.
 	suspended *Marker
 }
 
@@ -26,9 +26,11 @@ func ReadJobHistory(ctx context.Context, destination store.Metadata) (history Jo
 		history.unfinished, err = ListUnfinished(ctx, destination)
 		return err
 	})
-	if history.marker, err = ReadMarker(ctx, destination); history.marker == nil && err == nil {
+	reads.Go(func() (err error) {
 		history.suspended, err = readDocument[Marker](ctx, destination, suspendedMarkerName)
-	}
+		return err
+	})
+	history.marker, err = ReadMarker(ctx, destination)
 	if listErr := reads.Wait(); err == nil && history.marker == nil {
 		err = listErr
 	}

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
@@ -46,9 +47,16 @@ func ReadValidMarker(ctx context.Context, root store.Metadata) (*Marker, error) 
 
 // FindMarker returns the root's marker, or else the suspended one, or nil unless that has SourceID.
 func (s Suspension) FindMarker(ctx context.Context) (*Marker, error) {
-	marker, err := ReadValidMarker(ctx, s.Root)
+	var marker, suspended *Marker
+	err := pipeline.RunTogether(func() (err error) {
+		marker, err = ReadValidMarker(ctx, s.Root)
+		return err
+	}, func() (err error) {
+		suspended, err = readValidMarker(ctx, s.Root, suspendedMarkerName)
+		return err
+	})
 	if marker == nil && err == nil {
-		marker, err = readValidMarker(ctx, s.Root, suspendedMarkerName)
+		marker = suspended
 	}
 	if marker == nil || marker.SourceID != s.SourceID {
 		return nil, err
