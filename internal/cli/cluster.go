@@ -144,10 +144,9 @@ func newClusterNodeCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use: "node ID", Short: "Run one process of the local cluster", Args: requireArguments(1, 1), Hidden: true,
 	}
-	bootstrap := command.Flags().Bool("bootstrap", false, "permit the creation of empty coordinator state")
 	command.RunE = options.bindCluster(func(command *cobra.Command, local localcloud.Cluster) error {
 		id := command.Flags().Arg(0)
-		return local.RunNode(command.Context(), id, *bootstrap, newLogger(command).With("node", id))
+		return local.RunNode(command.Context(), id, newLogger(command).With("node", id))
 	})
 	return command
 }

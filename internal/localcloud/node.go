@@ -25,7 +25,7 @@ const (
 )
 
 // RunNode runs the emulator or a coordinator until ctx ends, or until no command uses a temporary cluster.
-func (c Cluster) RunNode(ctx context.Context, id string, bootstrap bool, logger *slog.Logger) error {
+func (c Cluster) RunNode(ctx context.Context, id string, logger *slog.Logger) error {
 	// A child that inherited the lock would make this node count as running after its death.
 	syscall.CloseOnExec(lockDescriptor)
 	current, err := c.readSettings()
@@ -80,7 +80,8 @@ func (c Cluster) RunNode(ctx context.Context, id string, bootstrap bool, logger 
 		config.Coordinators = append(config.Coordinators, &wire.Peer{Id: peerID, Address: current.Addresses[peerID]})
 	}
 	return server.Run(ctx, server.Config{
-		Coordinator: config, DataDirectory: c.joinPath(id), Bootstrap: bootstrap, Listener: listener, DialPeer: provider.Dial,
+		Coordinator: config, DataDirectory: c.joinPath(id), Listener: listener, DialPeer: provider.Dial,
+		Bootstrap: true, // All logs are in the state directory, so none can be on a disk that is not mounted.
 	})
 }
 

@@ -9,8 +9,6 @@ import (
 	"strconv"
 	"syscall"
 	"time"
-
-	"github.com/hopcopy/hopcopy/internal/coordinator/consensus"
 )
 
 // The files in the run directory. A node holds an exclusive lock on the file with its ID, which contains its PID.
@@ -103,16 +101,12 @@ func (c Cluster) findProcesses(ids []string) map[string]int {
 // startMissingNodes requires startLock.
 func (c Cluster) startMissingNodes(current settings) error {
 	running := c.findProcesses(current.listNodeIDs())
-	hasState := false
-	for _, id := range current.listCoordinatorIDs() {
-		hasState = hasState || consensus.HasState(c.joinPath(id))
-	}
 	for _, id := range current.listNodeIDs() {
 		if _, ok := running[id]; !ok {
 			if _, err := c.resolveWorkStoreService(current.WorkStoreURL, current.WorkStoreService); err != nil {
 				return err
 			}
-			if err := c.startNode(id, !hasState); err != nil {
+			if err := c.startNode(id); err != nil {
 				return fmt.Errorf("start %s: %w", id, err)
 			}
 		}
@@ -135,7 +129,7 @@ func (c Cluster) startMissingNodes(current settings) error {
 	return nil
 }
 
-func (c Cluster) startNode(id string, bootstrap bool) error {
+func (c Cluster) startNode(id string) error {
 	executable, err := os.Executable()
 	if err != nil {
 		return err
@@ -150,8 +144,7 @@ func (c Cluster) startNode(id string, bootstrap bool) error {
 		return err
 	}
 	defer log.Close()
-	command := exec.Command(executable, "cluster", "node", id,
-		"--state-dir", c.Directory, "--bootstrap="+strconv.FormatBool(bootstrap))
+	command := exec.Command(executable, "cluster", "node", id, "--state-dir", c.Directory)
 	command.Stdout = log
 	command.Stderr = log
 	// The node inherits the lock, so it counts as running from its first instruction.

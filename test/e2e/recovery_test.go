@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/test/harness"
@@ -124,4 +126,15 @@ func TestClusterUpReturnsOnceARestartedCoordinatorVotes(t *testing.T) {
 	require.Len(t, f.StartCluster().Nodes, 4)
 	f.signalLeader(syscall.SIGKILL)
 	require.Empty(t, f.ListJobs())
+}
+
+func TestGroupLeadsAfterACrashDuringItsFirstStart(t *testing.T) {
+	f := newFixture(t)
+	// etcd creates its log before the entry that adds the first member.
+	directory := filepath.Join(f.CLI.StateDirectory, "coordinator-1/log-first/member")
+	require.NoError(t, os.MkdirAll(directory, 0o700))
+	log, err := wal.Create(zap.NewNop(), filepath.Join(directory, "wal"), nil)
+	require.NoError(t, err)
+	require.NoError(t, log.Close())
+	require.Len(t, f.StartCluster("--coordinators", "3").Nodes, 4)
 }
