@@ -10,3 +10,14 @@
 - **Cost.** Up to four `stat` calls per level for each sentinel that is to be sent. A new sentinel waits for the next job if two nested directories above it both change during the listing.
 - **Remainder.** The folder rename of a hierarchical bucket keeps the times of its objects, so it cannot be seen this way. It was not tried.
 - **Test.** `TestSentinelThatADirectoryGetsDuringItsListingIsDeferred`.
+
+## Correction: busy directories deferred a sentinel without bound
+
+- **Found by** a model testing the fix. While `runs/` and `runs/2027/` kept getting entries, a watch never delivered the finished `runs/2027/run1/`.
+- **Cause.** A new entry changes the ctime of a directory too, so the rule took it for a rename.
+- **Fix.** A new entry sets the mtime to the ctime, and a rename does not, so only a directory whose two times differ counts as renamed. A new entry after a rename erases that evidence.
+  Such a rename can lose keys only if the start or the end of the attempt is inside the sentinel's directory, so there the first rule stays.
+- **Rejected.** Inode numbers from the listing's start: the shard that has the sentinel may start after the rename, and the walker of the other keeps none.
+  Restarting the left shard's walk after each split: it covers a plain rename, but not an exchange.
+- **Remainder.** A run that every listing splits (above about 65,536 keys) still waits for a listing during which no two nested directories above its sentinel change.
+- **Test.** The same test, extended.

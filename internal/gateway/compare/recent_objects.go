@@ -3,10 +3,12 @@ package compare
 import (
 	"context"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
+	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/store/local"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
@@ -33,12 +35,26 @@ func (c *Config) isLaterSentinel(object *store.Object) bool {
 	hasChanged := func(key string) bool {
 		return !local.ReadChangeTime(filepath.Join(root, key)).Before(c.DeferSentinelsFrom)
 	}
+	readRenameTime := local.ReadRenameTime
+	if c.isListedInParts(object.Key) {
+		readRenameTime = local.ReadChangeTime // A new entry may follow a rename that another attempt has missed.
+	}
 	for directory := range manifest.IterateParents(object.Key) {
-		if hasChanged(directory) && hasChanged(manifest.GetParentPrefix(directory)) {
+		if !readRenameTime(filepath.Join(root, directory)).Before(c.DeferSentinelsFrom) &&
+			hasChanged(manifest.GetParentPrefix(directory)) {
 			return true
 		}
 	}
 	return hasChanged(object.Key)
+}
+
+// isListedInParts reports whether another shard or an earlier attempt lists some keys that sentinelKey covers.
+func (c *Config) isListedInParts(sentinelKey string) bool {
+	prefix, isMarker := strings.CutSuffix(sentinelKey, receipt.MarkerPath)
+	if !isMarker {
+		prefix = manifest.GetParentPrefix(sentinelKey)
+	}
+	return strings.HasPrefix(string(c.Checkpoint.GetLastKey()), prefix) || strings.HasPrefix(c.Cursor.GetLastKey(), prefix)
 }
 
 // DeferLaterSentinels sets DeferSentinelsFrom. A listing is no snapshot, so it may have a sentinel that was written

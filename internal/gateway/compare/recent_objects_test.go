@@ -14,6 +14,7 @@ import (
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
 // A datedSource reports modification times in whole seconds. Its keys "late/..." are written as they are listed.
@@ -80,4 +81,13 @@ func TestSentinelThatADirectoryGetsDuringItsListingIsDeferred(t *testing.T) {
 	require.NoError(t, os.Rename(filepath.Join(root, "staged-run"), filepath.Join(root, "late-run")))
 	require.True(t, f.config.isTooRecent(&store.Object{Key: "late-run/lane/x.done"}))
 	require.False(t, f.config.isTooRecent(&store.Object{Key: "runs/old/x.done"}))
+
+	// New entries in nested directories are no rename, but may hide one from a listing that starts inside the directory.
+	for _, directory := range []string{"runs", "runs/old"} {
+		require.NoError(t, os.WriteFile(filepath.Join(root, directory, "status"), nil, 0o644))
+	}
+	for startAfter, expected := range map[string]bool{"": false, "runs/first": false, "runs/old/a": true} {
+		f.config.Checkpoint = &wire.ListCheckpoint{LastKey: []byte(startAfter)}
+		require.Equal(t, expected, f.config.isTooRecent(&store.Object{Key: "runs/old/x.done"}), "startAfter=%q", startAfter)
+	}
 }
