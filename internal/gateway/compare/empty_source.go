@@ -31,6 +31,9 @@ func isSelectedFile(entry manifest.Entry) bool {
 // checkWholeListing follows the last key of the last shard. It fails a listing with DeletesRemoved that selects no file,
 // or whose source has none when it ends.
 func (c *Config) checkWholeListing(ctx context.Context) (err error) {
+	if err := c.confirmRunGlobs(ctx); err != nil {
+		return err
+	}
 	if err := c.checkDestinationRules(); err != nil || !c.options.DeletesRemoved {
 		return err
 	}

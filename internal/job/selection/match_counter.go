@@ -33,6 +33,8 @@ type MatchCounter struct {
 	checkIndexes []int
 	// isPartial means that the keys before the checkpoint were not counted.
 	isPartial bool
+	// hasConfirmedGlobs is set by ConfirmGlobs.
+	hasConfirmedGlobs bool
 
 	mutex sync.Mutex
 	// counts covers the keys up to the last checkpoint, and pending the later ones, in key order.
@@ -244,6 +246,9 @@ func (t *MatchCounter) sumCounts() []int64 {
 // checkGlobs rejects a glob that matched nothing because it repeats the source's path, has another letter case
 // or joins several globs, or that lacks a trailing "/".
 func (t *MatchCounter) checkGlobs(counts []int64) error {
+	if t.hasConfirmedGlobs {
+		return nil
+	}
 	if index := slices.Index(counts[t.getFirstPrefixedCounter():t.getFirstDirectoryCounter(0)], 0); index >= 0 {
 		return t.prefixedGlobs[index].mismatchErr
 	}
