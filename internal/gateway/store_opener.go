@@ -1,9 +1,12 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -117,9 +120,21 @@ func (o *storeOpener) checkOutsideWorkStore(location *hopcopyv1.Location) error 
 	switch spec := o.assignment.GetSpec(); {
 	case workStoreURL == "":
 	case location == spec.GetSource():
-		return jobspec.CheckSourceURL(url, workStoreURL)
+		return cmp.Or(jobspec.CheckSourceURL(url, workStoreURL), checkWorkStoreMounts(url, workStoreURL, false))
 	case slices.Contains(spec.GetDestinations(), location):
-		return jobspec.CheckDestinationURL(url, workStoreURL)
+		return cmp.Or(jobspec.CheckDestinationURL(url, workStoreURL), checkWorkStoreMounts(url, workStoreURL, true))
+	}
+	return nil
+}
+
+// checkWorkStoreMounts fails if another mount makes url a destination that overlaps the work store, or a source among
+// its files.
+func checkWorkStoreMounts(url, workStoreURL string, isDestination bool) error {
+	path, isDirectory := storeurl.GetDirectory(url)
+	workPath, isWorkDirectory := storeurl.GetDirectory(workStoreURL)
+	if isDirectory && isWorkDirectory && (isDestination && identity.OverlapPaths(path, workPath) ||
+		identity.ContainsPath(filepath.Join(workPath, store.MetadataDirectory), path)) {
+		return fmt.Errorf("%q overlaps the work store %q through another mount", url, workStoreURL)
 	}
 	return nil
 }
