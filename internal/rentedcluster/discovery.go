@@ -273,6 +273,11 @@ func (f *coordinatorFinder) findOtherCoordinator(ctx context.Context) (name, reg
 
 // adoptCoordinator makes the record, which names no coordinator, name the one that another machine has rented.
 func (f *coordinatorFinder) adoptCoordinator(ctx context.Context) error {
+	if f.adoptWorkBuckets(ctx) {
+		if err := f.saveWorkStores(); err != nil {
+			return err
+		}
+	}
 	name, region, err := f.findOtherCoordinator(ctx)
 	if err != nil {
 		return err

@@ -21,6 +21,7 @@ type BucketDeletion struct {
 
 // ListHistoryURLs is ListWorkStoreURLs, but fails if the Settings lack a work store that another machine has used.
 func (c *Cluster) ListHistoryURLs(ctx context.Context) ([]string, error) {
+	c.adoptWorkBuckets(ctx)
 	regions, err := c.listUnknownRegions(ctx)
 	if len(regions) > 0 {
 		err = fmt.Errorf("the history includes the jobs from %s, but %s has no work store for that region; copy "+

@@ -8,11 +8,12 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/hopcopy/hopcopy/internal/provision/cloud"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
-// registryDirectory has an empty file for the region of each other work store. Through it, a machine with an older
-// copy of the configuration learns that its work stores are not all.
+// registryDirectory has a file with the URL of each other work store, named by its region. Through it, a machine with an
+// older copy of the configuration learns that its work stores are not all.
 const registryDirectory = store.SavedStatePrefix + "regions"
 
 func formatRegistryName(region string) string {
@@ -27,39 +28,58 @@ func (c *Cluster) registerRegion(ctx context.Context, region string) error {
 			break
 		}
 		// The second entry proves the first, so that an outage of the older work store blocks only the first rental.
-		if err := addRegistryEntry(ctx, older.URL, region); err != nil {
-			if hasEntry, _ := hasRegistryEntry(ctx, c.getWorkStoreURL(region), older.Region); !hasEntry {
+		own := WorkStore{region, c.getWorkStoreURL(region)}
+		if err := addRegistryEntry(ctx, older.URL, own); err != nil {
+			if _, readErr := readRegistryEntry(ctx, own.URL, older.Region); readErr != nil {
 				return err
 			}
 		}
-		if err := addRegistryEntry(ctx, c.getWorkStoreURL(region), older.Region); err != nil {
+		if err := addRegistryEntry(ctx, own.URL, older); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func hasRegistryEntry(ctx context.Context, url, region string) (bool, error) {
-	err := useStore(ctx, url, func(work store.Store) error {
-		_, err := work.ReadMetadata(ctx, formatRegistryName(region))
+// readRegistryEntry returns the URL that the work store at url has for region. An earlier release has left it empty.
+func readRegistryEntry(ctx context.Context, url, region string) (string, error) {
+	var content []byte
+	err := useStore(ctx, url, func(work store.Store) (err error) {
+		content, err = work.ReadMetadata(ctx, formatRegistryName(region))
 		return err
 	})
-	if errors.Is(err, store.ErrNotFound) {
-		return false, nil
-	}
-	return err == nil, err
+	return string(content), err
 }
 
-// addRegistryEntry only reads the work store at url if its registry already has region.
-func addRegistryEntry(ctx context.Context, url, region string) error {
-	hasEntry, err := hasRegistryEntry(ctx, url, region)
-	if err == nil && !hasEntry {
-		err = writeWorkFile(ctx, url, formatRegistryName(region), []byte{})
+// addRegistryEntry only reads the work store at url if its registry already has entry.
+func addRegistryEntry(ctx context.Context, url string, entry WorkStore) error {
+	registeredURL, err := readRegistryEntry(ctx, url, entry.Region)
+	if errors.Is(err, store.ErrNotFound) || err == nil && registeredURL != entry.URL {
+		err = writeWorkFile(ctx, url, formatRegistryName(entry.Region), []byte(entry.URL))
 	}
 	if err != nil {
-		return fmt.Errorf("register %s in the work store %s: %w", region, url, err)
+		return fmt.Errorf("register %s in the work store %s: %w", entry.Region, url, err)
 	}
 	return nil
+}
+
+// adoptWorkBuckets adds to c.WorkStores the buckets of hopcopy's own that other machines have registered, and reports
+// whether there were any. It trusts no other URL, because VMs can write a registry.
+func (c *Cluster) adoptWorkBuckets(ctx context.Context) (hasAdopted bool) {
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	regions, _ := c.listUnknownRegions(ctx) // The callers that need all work stores report one that is missing.
+	for _, region := range regions {
+		provider, _ := cloud.SplitRegion(region)
+		_, url := c.formatOwnBucket(region)
+		if slices.Contains(c.Providers, provider) && slices.ContainsFunc(c.listWorkStores(), func(work WorkStore) bool {
+			registeredURL, _ := readRegistryEntry(ctx, work.URL, region)
+			return registeredURL == url
+		}) {
+			c.WorkStores, hasAdopted = append(c.WorkStores, WorkStore{region, url}.String()), true
+		}
+	}
+	return hasAdopted
 }
 
 // unregisterRegion removes region from the registries of all work stores.

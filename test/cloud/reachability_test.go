@@ -112,6 +112,7 @@ func TestCopiedConfigurationFindsACoordinatorInARegionWithoutItsWorkStore(t *tes
 	f.runRclone("copy", f.JoinPath("data"), "gs:bucket/run42")
 	f.locations = []string{"gs://bucket/run42", "s3://bucket/returned"}
 	job := f.startJob()
+	restoreEntry := f.clearRegistryEntry()
 	for _, arguments := range [][]string{
 		{"cleanup"}, {"cp", "s3://bucket/run42", "gs://bucket/other", "--max-cost", "20", "--detach"},
 	} {
@@ -119,6 +120,8 @@ func TestCopiedConfigurationFindsACoordinatorInARegionWithoutItsWorkStore(t *tes
 		require.Equal(t, 1, result.ExitCode, "%v: %s", arguments, result.Stderr)
 		require.Contains(t, result.Stderr, "has no work store for that region")
 	}
+	restoreEntry()
+	require.Contains(t, f.buildSecondCLI().RunCommand(f.Ctx, "cleanup").Stderr, "a job is running")
 	removeThrottle()
 	f.requireDone(f.RunJobCommand(0, "job", "wait", job.ID))
 	require.Equal(t, 1, f.countCoordinators())

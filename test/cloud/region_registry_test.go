@@ -2,6 +2,7 @@ package cloud
 
 import (
 	"net/http"
+	"os"
 	"os/exec"
 	"strings"
 	"sync/atomic"
@@ -12,6 +13,21 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/test/fakecloud"
 )
+
+// clearRegistryEntry removes the URL of the Google work bucket from the registry in S3, so that no machine adopts it.
+// An earlier release has written such entries.
+func (f *fixture) clearRegistryEntry() (restoreEntry func()) {
+	bucketName := strings.TrimSpace(f.runRclone("lsf", "s3:", "--include", "hopcopy-*/"))
+	entryPath := "s3:" + bucketName + ".hopcopy/rented-v1/regions/gcp.europe-west1"
+	writeEntry := func(content string) {
+		require.NoError(f.T, os.WriteFile(f.JoinPath("entry"), []byte(content), 0o600))
+		f.runRclone("copyto", f.JoinPath("entry"), entryPath)
+	}
+	url := f.runRclone("cat", entryPath)
+	require.Contains(f.T, url, "gs://hopcopy-")
+	writeEntry("")
+	return func() { writeEntry(url) }
+}
 
 func TestCopiedConfigurationDoesNotIgnoreANewerWorkStore(t *testing.T) {
 	t.Parallel()
@@ -30,6 +46,7 @@ func TestCopiedConfigurationDoesNotIgnoreANewerWorkStore(t *testing.T) {
 	f.runRclone("copy", f.JoinPath("data"), "gs:bucket/first")
 	first := f.RunJobCommand(0, "cp", "gs://bucket/first", "s3://bucket/first", "--max-cost", "20")
 
+	f.clearRegistryEntry()
 	f.CLI = f.buildSecondCLI()
 	require.Contains(t, f.RunCommand(f.buildCopyArguments()...).Stderr, "has no work store for that region")
 	require.Contains(t, f.RunCommand("history", "**").Stderr, "has no work store for that region")
@@ -42,6 +59,23 @@ func TestCopiedConfigurationDoesNotIgnoreANewerWorkStore(t *testing.T) {
 	require.InDelta(t, 10-first.SpentUSD, f.RunJobCommand(0, f.buildCopyArguments()...).MaxCostUSD, 1e-6)
 	f.RunJSONCommand(0, "cleanup", "--work-bucket", "--discard-history")
 	require.Equal(t, "bucket/\n", f.runRclone("lsf", "s3:"))
+}
+
+func TestCopiedConfigurationAdoptsTheWorkBucketOfAVerification(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fakecloud.Config{}, units.MB, "gs")
+	f.runInit("", "--monthly-budget", "10")
+	require.NoError(t, exec.Command("cp", "-aT", f.JoinPath(".config"), f.JoinPath("second")).Run())
+	f.RunJobCommand(0, f.buildCopyArguments()...)
+	f.WithCLI(f.buildSecondCLI()).RequireExitCode(0, "verify", f.locations[1], "--max-cost", "20")
+	unspentUSD := 10.0
+	jobs := f.WithCLI(f.buildSecondCLI()).ListJobs()
+	require.Len(t, jobs, 2)
+	for _, job := range jobs {
+		unspentUSD -= job.SpentUSD
+	}
+	f.RequireExitCode(0, "history", "**")
+	require.InDelta(t, unspentUSD, f.RunJobCommand(0, f.buildCopyArguments()...).MaxCostUSD, 1e-6)
 }
 
 func TestWriteOutageOfAnotherWorkStoreBlocksNoRental(t *testing.T) {
