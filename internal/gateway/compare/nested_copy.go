@@ -2,19 +2,29 @@ package compare
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
 	"github.com/hopcopy/hopcopy/internal/job/identity"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/local"
 )
 
-// isTransientKey reports whether key is in the metadata directory of a subdirectory of the source, and is not a lasting
-// record of that copy. Such a file may be a partial object, a whole object under another name, or a lock of another job.
+// transientNames are the entries of a metadata directory that belong to a job and not to its copy. Delivering them
+// would expose partial objects, and would lock the new copy for a job that never releases it.
+var transientNames = []string{
+	"owner.json", "staging", "tmp", "writers", "replacements", "identities", "deletions", local.ProbeRecordDirectory,
+	"unrevoked", "displaced", store.PublicationDirectory, receipt.RangeDirectory, receipt.SuspensionDirectory,
+}
+
+// isTransientKey reports whether key is job state in a subdirectory of the source that is another job's source or
+// destination. The matcher omits the rest of that metadata directory wherever a rule applies.
 func isTransientKey(key string) bool {
 	_, relativeKey, isMetadata := strings.Cut(key, "/"+store.MetadataDirectory+"/")
-	return isMetadata && relativeKey != "" && !receipt.IsLastingRecord(relativeKey)
+	name, _, _ := strings.Cut(relativeKey, "/")
+	return isMetadata && (slices.Contains(transientNames, name) || isRestoredCopy(name))
 }
 
 // reportUnfinishedCopy warns if key is the owner record of a subdirectory.

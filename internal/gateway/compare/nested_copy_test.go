@@ -15,6 +15,6 @@ func TestKeyThatTheListingSkipsDoesNotCountAsRemoved(t *testing.T) {
 		Selection: &hopcopyv1.Selection{DeleteRemoved: true},
 	}, 0)
 	require.NoError(t, err)
-	require.False(t, policy.CoversKey("run/.hopcopy/mounts/name"))
+	require.False(t, policy.CoversKey("run/.hopcopy/displaced/name"))
 	require.True(t, policy.CoversKey("run/.hopcopy/complete.json"))
 }
