@@ -23,3 +23,16 @@
 - **Cost.** On MinIO only: a source that is a copy reads its receipts, each directory with an unlisted receipt costs one `HEAD`, and so does each hidden key. An empty destination is no longer reported ahead of its inventory.
   The inventory has one more field. A proxy that replaces the `Server` header defeats the detection.
 - **Tests.** `TestKeysThatMinIOHidesAreNeitherCreatedNorTakenForAbsent`, and `TestKnownBugMinIOSourceHidesAKeyWithoutAReceipt` for what is open.
+
+## Corrections
+
+A model testing the fix found both.
+
+- **An object failed because of keys that only another destination gets.** The check read the entries of all destinations, and at the end of a range it ignored the globs. It now applies each destination's selection.
+  With `--files-from`, an unlisted key below the last object of a range still counts. Test: `TestMinIOGetsAnObjectWhoseKeysBelowGoOnlyToAnotherDestination`.
+- **A job still hid keys if an earlier job had written one side of the conflict.** Only the source's keys were checked. The listing now asks a MinIO destination about the new objects of each range.
+  A key below an object there fails by name, and an object above keys there is omitted if it is empty, and fails otherwise.
+  - Rejected: one listing for each new object, which doubles the requests. The inventory's hashes, which cannot show an object or key of another page.
+  - Cost: one call and one more listing of the destination for each range with new objects, and a `HEAD` for each directory at its start. Two wire fields.
+  - An exemption for keys that `--delete` removes was written and dropped: the tested MinIO ignores `If-Match` on a deletion, so it gets no such job.
+  - Test: `TestMinIORefusesTheSecondSideOfAConflictThatAnEarlierJobHasStarted`.

@@ -454,8 +454,10 @@ type InspectObjectsRequest struct {
 	SearchesOtherRoots bool `protobuf:"varint,4,opt,name=searches_other_roots,json=searchesOtherRoots,proto3" json:"searches_other_roots,omitempty"`
 	// If set, what the sender's record has of these keys, in the format of a receipt file.
 	SendersReceipts []byte `protobuf:"bytes,620,opt,name=senders_receipts,json=sendersReceipts,proto3" json:"senders_receipts,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If set, the response holds only the entries that would hide a key or be hidden, as in store.KeyHider.
+	FindsConflicts bool `protobuf:"varint,5,opt,name=finds_conflicts,json=findsConflicts,proto3" json:"finds_conflicts,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *InspectObjectsRequest) Reset() {
@@ -528,6 +530,13 @@ func (x *InspectObjectsRequest) GetSendersReceipts() []byte {
 		return x.SendersReceipts
 	}
 	return nil
+}
+
+func (x *InspectObjectsRequest) GetFindsConflicts() bool {
+	if x != nil {
+		return x.FindsConflicts
+	}
+	return false
 }
 
 type PartLayout struct {
@@ -674,6 +683,8 @@ type InspectedObject struct {
 	HasOtherMode bool `protobuf:"varint,6,opt,name=has_other_mode,json=hasOtherMode,proto3" json:"has_other_mode,omitempty"`
 	// Set only for a check_only request.
 	Failure string `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`
+	// Set only for a finds_conflicts request: an object would hide the entry. Otherwise the entry would hide a key.
+	IsHidden bool `protobuf:"varint,18,opt,name=is_hidden,json=isHidden,proto3" json:"is_hidden,omitempty"`
 	// Between buckets: the object's store.Attributes.ComputeHash. With has_source_version or if consumed, the receipt's.
 	AttributesHash uint64 `protobuf:"fixed64,9,opt,name=attributes_hash,json=attributesHash,proto3" json:"attributes_hash,omitempty"`
 	// Those of its attributes that the source may lack although the copy is right.
@@ -800,6 +811,13 @@ func (x *InspectedObject) GetFailure() string {
 		return x.Failure
 	}
 	return ""
+}
+
+func (x *InspectedObject) GetIsHidden() bool {
+	if x != nil {
+		return x.IsHidden
+	}
+	return false
 }
 
 func (x *InspectedObject) GetAttributesHash() uint64 {
@@ -1071,7 +1089,7 @@ const file_wire_compare_proto_rawDesc = "" +
 	"mountNames\"?\n" +
 	"\rReceiptedKeys\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\fR\asegment\x12\x14\n" +
-	"\x05flags\x18\x02 \x03(\rR\x05flags\"\x92\x02\n" +
+	"\x05flags\x18\x02 \x03(\rR\x05flags\"\xbb\x02\n" +
 	"\x15InspectObjectsRequest\x12\x18\n" +
 	"\asegment\x18\x01 \x01(\fR\asegment\x12.\n" +
 	"\x06layout\x18\x02 \x01(\v2\x16.hopcopy.v1.PartLayoutR\x06layout\x122\n" +
@@ -1079,7 +1097,8 @@ const file_wire_compare_proto_rawDesc = "" +
 	"\n" +
 	"check_only\x18\x03 \x01(\bR\tcheckOnly\x120\n" +
 	"\x14searches_other_roots\x18\x04 \x01(\bR\x12searchesOtherRoots\x12*\n" +
-	"\x10senders_receipts\x18\xec\x04 \x01(\fR\x0fsendersReceipts\"\x98\x01\n" +
+	"\x10senders_receipts\x18\xec\x04 \x01(\fR\x0fsendersReceipts\x12'\n" +
+	"\x0ffinds_conflicts\x18\x05 \x01(\bR\x0efindsConflicts\"\x98\x01\n" +
 	"\n" +
 	"PartLayout\x12\x1f\n" +
 	"\vchunk_bytes\x18\x01 \x01(\x03R\n" +
@@ -1092,7 +1111,7 @@ const file_wire_compare_proto_rawDesc = "" +
 	"\aobjects\x18\x01 \x03(\v2\x1b.hopcopy.v1.InspectedObjectR\aobjects\x12\"\n" +
 	"\n" +
 	"free_bytes\x18\x0f \x01(\x03H\x00R\tfreeBytes\x88\x01\x01B\r\n" +
-	"\v_free_bytes\"\xf5\x06\n" +
+	"\v_free_bytes\"\x92\a\n" +
 	"\x0fInspectedObject\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04copy\x18\n" +
@@ -1107,7 +1126,8 @@ const file_wire_compare_proto_rawDesc = "" +
 	"\bdelivery\x18\x0f \x01(\rR\bdelivery\x12?\n" +
 	"\x0estaged_extents\x18\x05 \x03(\v2\x18.hopcopy.v1.StagedExtentR\rstagedExtents\x12$\n" +
 	"\x0ehas_other_mode\x18\x06 \x01(\bR\fhasOtherMode\x12\x18\n" +
-	"\afailure\x18\a \x01(\tR\afailure\x12'\n" +
+	"\afailure\x18\a \x01(\tR\afailure\x12\x1b\n" +
+	"\tis_hidden\x18\x12 \x01(\bR\bisHidden\x12'\n" +
 	"\x0fattributes_hash\x18\t \x01(\x06R\x0eattributesHash\x12d\n" +
 	"\x13optional_attributes\x18\f \x03(\v23.hopcopy.v1.InspectedObject.OptionalAttributesEntryR\x12optionalAttributes\x12-\n" +
 	"\x12has_refined_source\x18\xa1\x06 \x01(\bR\x10hasRefinedSource\x12(\n" +

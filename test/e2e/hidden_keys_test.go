@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -41,6 +43,46 @@ func TestKeysThatMinIOHidesAreNeitherCreatedNorTakenForAbsent(t *testing.T) {
 	minio.putObjects(map[string][]byte{"foreign": nil})
 	require.Equal(t, "failed", f.getAllStatuses(f.copyLocations(1, arguments...))["foreign/e"])
 	source.requireObjects("copy", objects)
+}
+
+func TestMinIORefusesTheSecondSideOfAConflictThatAnEarlierJobHasStarted(t *testing.T) {
+	const location = "aws:relay=s3://data/run"
+	f := newFixture(t)
+	server, _ := f.startBucketServer(bucketserver.MinIO, "relay")
+	f.CLI.Environment = append(f.CLI.Environment, server.ListEnvironment()...)
+	source := t.TempDir()
+	writeSource := func(keys ...string) {
+		require.NoError(t, os.RemoveAll(source))
+		for _, key := range keys {
+			require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(source, key)), 0o755))
+			require.NoError(t, os.WriteFile(filepath.Join(source, key), []byte(key), 0o644))
+		}
+	}
+	writeSource("a", "b/old", "c")
+	f.copyLocations(0, "aws:source="+source, location)
+
+	// The object "a" precedes the new keys, and "c" is among them.
+	writeSource("a/new", "b", "b-new", "c/new")
+	statuses := f.getAllStatuses(f.copyLocations(1, "aws:source="+source, location))
+	require.Subset(t, statuses, map[string]string{"a/new": "failed", "b": "failed", "b-new": "copied", "c/new": "failed"})
+
+	statuses = f.getAllStatuses(f.copyLocations(0, location, "aws:source="+t.TempDir()))
+	require.Equal(t, map[string]string{"a": "copied", "b/old": "copied", "b-new": "copied", "c": "copied"}, statuses)
+}
+
+func TestMinIOGetsAnObjectWhoseKeysBelowGoOnlyToAnotherDestination(t *testing.T) {
+	f := newFixture(t)
+	source := f.startProxiedBucket("gs")
+	server, _ := f.startBucketServer(bucketserver.MinIO, "relay")
+	f.CLI.Environment = append(f.CLI.Environment, server.ListEnvironment()...)
+	// The keys below "last" end the listing, so the source is asked for more.
+	source.putObjects(map[string][]byte{"first": {1}, "first/part": {2}, "last": {3}, "last/part": {4}})
+	filterPath := filepath.Join(t.TempDir(), "filter")
+	require.NoError(t, os.WriteFile(filterPath, []byte("- part\n+ **\n"), 0o644))
+	f.copyLocations(0, source.formatLocation("run"), "aws:relay=s3://data/run", source.formatLocation("copy"),
+		"--destination-filter", "1="+filterPath)
+	f.copyLocations(0, "aws:relay=s3://data/run", source.formatLocation("back"))
+	source.requireObjects("back", map[string][]byte{"first": {1}, "last": {3}})
 }
 
 // No request lists such a key, so the job only warns.

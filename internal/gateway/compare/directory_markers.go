@@ -30,17 +30,24 @@ func (c *Config) omitDirectoryMarkers(ctx context.Context, reconciler *Reconcile
 			candidates = append(candidates, entry)
 		}
 	}
-	return reconciler.hasher.visitObjects(ctx, len(candidates), func(ctx context.Context, i int) error {
+	// The decisions change after all lookups, which read those of other entries.
+	parentMasks := make([]uint32, len(candidates))
+	err := reconciler.hasher.visitObjects(ctx, len(candidates), func(ctx context.Context, i int) (err error) {
 		entry := candidates[i]
-		isParent, err := c.hasKeysBelow(ctx, matched, entry)
-		if isParent && entry.Size == 0 {
-			entry.SetDecisions(selectMask(entry), decision.Decision{Action: decision.Omit})
-		} else if isParent {
-			entry.FailDestinations(selectMask(entry), decision.Rejected,
-				"the destination's server would no longer list the keys below the name of this object; rename it")
+		if entry.Size > 0 {
+			parentMasks[i], err = c.findHidingMask(ctx, matched, entry, selectMask(entry))
+			return err
+		}
+		isMarker, err := c.hasKeysBelow(ctx, matched, entry.Key+"/")
+		if isMarker {
+			parentMasks[i] = selectMask(entry)
 		}
 		return err
 	})
+	for i, entry := range candidates {
+		rejectParent(entry, parentMasks[i])
+	}
+	return err
 }
 
 // selectCreations returns the destinations that get entry, and have no object under its key.
@@ -48,12 +55,10 @@ func selectCreations(entry *manifest.Entry) uint32 {
 	return entry.FindMask(func(d *decision.Decision) bool { return d.Action == decision.Send && d.Version == "" })
 }
 
-// hasKeysBelow asks the source, unless matched reaches the keys below entry and has all that matter. For an object with
-// content, only the selected ones do.
-func (c *Config) hasKeysBelow(ctx context.Context, matched *keyRange, entry *manifest.Entry) (bool, error) {
-	prefix := entry.Key + "/"
+// hasKeysBelow asks the source, unless matched has all keys and reaches prefix.
+func (c *Config) hasKeysBelow(ctx context.Context, matched *keyRange, prefix string) (bool, error) {
 	index, _ := manifest.SearchEntries(matched.entries, prefix)
-	if index < len(matched.entries) && (entry.Size > 0 || len(c.ruleSets) == 0 && c.FileList == nil) {
+	if index < len(matched.entries) && len(c.ruleSets) == 0 && c.FileList == nil {
 		return strings.HasPrefix(matched.entries[index].Key, prefix), nil
 	}
 	return c.PrefixProber.HasKeysBelow(ctx, prefix)

@@ -50,6 +50,8 @@ func (r *InventoryServer) InspectObjects(
 	}
 	if request.GetCheckOnly() {
 		return r.checkObjects(ctx, segment.Entries)
+	} else if request.GetFindsConflicts() {
+		return r.findConflicts(ctx, segment.Entries)
 	}
 	results, err := r.InspectEntries(ctx, segment.Entries, request)
 	return &wire.InspectObjectsResponse{Objects: slices.DeleteFunc(results, func(o *wire.InspectedObject) bool {

@@ -193,6 +193,9 @@ func Run(ctx context.Context, config Config) (final *wire.ListCheckpoint, err er
 			if err == nil {
 				err = config.omitDirectoryMarkers(ctx, reconciler, matched)
 			}
+			if err == nil {
+				err = config.failHidingConflicts(ctx, reconciler, matched)
+			}
 			if err == nil && config.CheckEntries != nil {
 				err = config.CheckEntries(ctx, matched.entries)
 			}
