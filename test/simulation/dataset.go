@@ -79,6 +79,8 @@ type Dataset struct {
 	OutageMask uint64
 	// FinishOutageMask holds the destinations whose finish tasks end in a store outage.
 	FinishOutageMask uint32
+	// FinishHungUntil delays the finish tasks that compare no objects.
+	FinishHungUntil time.Time
 	// ListingStepCost is the price of the store requests of one step of a listing, and FinishCost of a finish task.
 	ListingStepCost, FinishCost units.Money
 	// AreRestoredCopiesDeleted is set by a DeleteRestoredCopiesTask.

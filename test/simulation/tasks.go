@@ -330,7 +330,7 @@ func (g *Gateway) advanceTask(task *Task) *wire.TaskResult {
 	case task.check != nil:
 		return g.advanceCheck(task)
 	case task.GetFinish() != nil:
-		if !g.payForRequests(g.data.FinishCost) {
+		if g.s.Now.Before(g.data.FinishHungUntil) || !g.payForRequests(g.data.FinishCost) {
 			return nil
 		}
 		if g.data.CompletedMask == 0 {

@@ -30,6 +30,22 @@ func pauseInFirstListing(t *testing.T, maxCost units.Money) *scenario {
 	return s
 }
 
+func TestCancelBeforeAdmissionWaitsForASlowRelease(t *testing.T) {
+	s := startFirstListing(t, units.Dollar)
+	s.data.FinishHungUntil = s.Now.Add(20 * time.Second)
+	require.NoError(t, s.Machine.CancelJob(s.id))
+	require.NotContains(t, s.requireEnd(canceled).Reason, "staged data may remain")
+	require.EqualValues(t, allDestinations, s.data.FinishedMask)
+	require.Equal(t, 3, s.countStartedVMs())
+}
+
+func TestCancelBeforeAdmissionWarnsIfItsReleaseNeverEnds(t *testing.T) {
+	s := startFirstListing(t, units.Dollar)
+	s.data.FinishHungUntil = s.Now.Add(time.Hour)
+	require.NoError(t, s.Machine.CancelJob(s.id))
+	require.Contains(t, s.requireEnd(canceled).Reason, "staged data may remain")
+}
+
 func TestCancelBeforeAdmissionWarnsIfItsCapCoversNoVM(t *testing.T) {
 	s := pauseInFirstListing(t, units.Dollar/10)
 	require.NoError(t, s.Machine.CancelJob(s.id))

@@ -78,6 +78,9 @@ func (j *job) reconcile() {
 
 // stopIfBlocked stops a job that lacks money, or that has waited for too long.
 func (j *job) stopIfBlocked() {
+	if isReleasingClaims(j) {
+		return
+	}
 	// A job that cannot pay for the limit records of its first listing can rent no VM for it.
 	lacksLimitRecords := j.isInFirstListing() &&
 		errors.Is(j.checkpoint.GetCurrentFailure(j.record.Outcome), funding.ErrLimitRecordUnaffordable)

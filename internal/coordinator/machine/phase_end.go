@@ -2,7 +2,6 @@ package machine
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -50,7 +49,7 @@ func (j *job) advanceDrain() {
 	if !j.drainTasks() {
 		return
 	}
-	needsFinish := j.record.IsAdmitted && j.record.Outcome.IsTerminal() || needsGatewayForClaims(j)
+	needsFinish := j.record.IsAdmitted && j.record.Outcome.IsTerminal() || j.isCleaningUp() && j.mayHaveClaimed()
 	for _, g := range j.fleet.Gateways() {
 		// A silent gateway is fenced before any marker is written or staged data is removed.
 		if g.State() == fleet.Draining || g.State() == fleet.Suspected {
@@ -58,26 +57,22 @@ func (j *job) advanceDrain() {
 		}
 	}
 	j.dispatcher.RecordProgress()
-	if needsFinish {
-		j.finisher.ReopenFinished() // A destination that was completed early is still claimed.
-		j.setPhase(phaseFinish)
-	} else if !j.finisher.StartClaimRelease() {
+	if !needsFinish {
 		j.setPhase(phaseRelease)
+		return
+	}
+	j.finisher.ReopenFinished() // A destination that was completed early is still claimed.
+	j.setPhase(phaseFinish)
+	if !j.record.IsAdmitted { // The gateways of a listing release its claims even without the work store.
+		dispatch.AssignFinishTasks(j.dispatcher, 0, dispatch.CleanUp)
 	}
 }
 
-// needsGatewayForClaims reports whether a job that ends before its admission may have claimed a destination in whose
-// region it has no gateway, or has lost the one that was to release it.
-func needsGatewayForClaims(j *job) bool {
-	hasStartedRelease := j.record.FinishedMask != 0
-	lacksGateway := func(region string) bool {
-		return !j.fleet.Contains(func(g *fleet.Gateway) bool {
-			isAlive := g.IsPeer() && (!holdsTasks(g) || g.IsResponsive())
-			return g.Region == region && (hasStartedRelease && isAlive || !hasStartedRelease && g.IsActive())
-		})
-	}
-	return j.isCleaningUp() && j.mayHaveClaimed() &&
-		slices.ContainsFunc(j.getSpec().ListDestinationRegions(), lacksGateway)
+// isReleasingClaims reports whether a job that was not admitted has just begun to release its destinations. The cap
+// has reserved those requests, so a lack of other money does not interrupt them.
+func isReleasingClaims(j *job) bool {
+	return j.record.Phase == phaseFinish && !j.record.IsAdmitted && j.dispatcher.HasTasks() &&
+		!j.cluster.clock.HasElapsed(j.phaseStart, drainTimeout)
 }
 
 func (j *job) advanceFinish() {

@@ -130,7 +130,7 @@ func assessBudget(j *job) *funding.Budget {
 			j.outages.IsDormant()),
 		TimeSinceProgress: j.cluster.clock.Since(j.dispatcher.LastProgress),
 	}
-	projection.HasUnreleasedClaims = !j.record.IsAdmitted && !j.getSpec().DryRun && j.record.FinishedMask == 0 &&
+	projection.HasUnreleasedClaims = !j.record.IsAdmitted && !j.getSpec().DryRun && j.record.Phase != phaseFinish &&
 		(j.isWorking() || j.record.Phase == phaseDrain)
 	if j.cluster.isSuspended && len(j.fleet.Gateways()) == 0 {
 		projection.Stage = funding.Idle

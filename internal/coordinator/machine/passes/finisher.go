@@ -151,16 +151,3 @@ func (f *Finisher) SelectSentinels() (limit segments.SentinelLimit, earlyMask ui
 	}
 	return p.selectSentinelLimit(awaitedMask&^f.checkedMask == 0), earlyMask
 }
-
-// StartClaimRelease has the gateways of a job that ends before its admission release the destinations that its listing
-// claimed. It rents no VM for that, and reports whether the drain must continue.
-func (f *Finisher) StartClaimRelease() bool {
-	p := f.pass
-	if !p.record.Outcome.IsTerminal() || p.getSpec().DryRun || p.record.FinishedMask != 0 {
-		return false
-	}
-	dispatch.AssignFinishTasks(p.dispatcher, 0, dispatch.CleanUp)
-	p.record.FinishedMask = p.getSpec().ComputeFullMask()
-	p.markChanged()
-	return p.dispatcher.HasTasks()
-}
