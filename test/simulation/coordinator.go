@@ -37,6 +37,10 @@ type Coordinator struct {
 	IsWorkStoreReadOnly bool
 	// WorkStoreHungUntil delays the writes of limit records.
 	WorkStoreHungUntil time.Time
+	// LimitRecordLatency is added to each write of a limit record.
+	LimitRecordLatency time.Duration
+	// SyncLatency blocks the event loop during each commit, and delays its output.
+	SyncLatency time.Duration
 	// PartitionedUntil cuts all gateways off from the coordinators.
 	PartitionedUntil time.Time
 	// CallWebhook is required with a WebhookURL.
@@ -50,6 +54,9 @@ type Coordinator struct {
 	wasRolledBack bool
 	highestCaps   map[string]int64
 	isProvisional map[string]bool
+	// queuedEvents wait while isSyncing is set.
+	queuedEvents []func()
+	isSyncing    bool
 }
 
 func newCoordinator(s *Simulator, config machine.Config) *Coordinator {
@@ -88,9 +95,16 @@ func (c *Coordinator) SubmitJob(spec *hopcopyv1.JobSpec) (string, error) {
 // DeliverEvent passes an event to the present leader after delay, unless its term has ended by then.
 func (c *Coordinator) DeliverEvent(delay time.Duration, event func(*machine.Machine)) {
 	leader := c.Machine
-	c.s.Schedule(delay, func() {
+	applyEvent := func() {
 		if leader != nil && leader == c.Machine {
 			event(leader)
+		}
+	}
+	c.s.Schedule(delay, func() {
+		if c.isSyncing {
+			c.queuedEvents = append(c.queuedEvents, applyEvent)
+		} else {
+			applyEvent()
 		}
 	})
 }
@@ -144,8 +158,8 @@ func (c *Coordinator) runEventLoop() {
 	if isTickDue {
 		c.lastTick = c.s.Now
 	}
-	if c.Machine != nil {
-		if isTickDue {
+	if c.Machine != nil && !c.isSyncing {
+		if isTickDue || c.SyncLatency > 0 {
 			c.Machine.HandleTick()
 		}
 		c.Flush()
@@ -173,6 +187,27 @@ func (c *Coordinator) Flush() {
 		return
 	}
 	c.applyWrites(output.Writes)
+	if len(output.Writes) == 0 || c.SyncLatency == 0 {
+		c.releaseOutput(output)
+		return
+	}
+	leader := c.Machine
+	c.isSyncing = true
+	s.Schedule(c.SyncLatency, func() {
+		c.isSyncing = false
+		if leader == c.Machine {
+			c.releaseOutput(output)
+			leader.SetTime(s.Now)
+		}
+		for _, applyEvent := range c.queuedEvents {
+			applyEvent()
+		}
+		c.queuedEvents = nil
+	})
+}
+
+func (c *Coordinator) releaseOutput(output machine.Output) {
+	s := c.s
 	c.Events = append(c.Events, output.Events...)
 	for _, snapshot := range output.Snapshots {
 		if !snapshot.IsProvisional {
@@ -241,7 +276,7 @@ func (c *Coordinator) applyWrites(writes []replicated.Write) {
 func (c *Coordinator) writeLimitRecord(limitRecord *wire.SpendLimitRecord) {
 	c.LimitRecordCount++
 	delay := max(c.s.DrawDuration(2*c.s.Conditions.Step), c.WorkStoreHungUntil.Sub(c.s.Now))
-	c.DeliverEvent(delay, func(m *machine.Machine) {
+	c.DeliverEvent(delay+c.LimitRecordLatency, func(m *machine.Machine) {
 		if c.IsWorkStoreReadOnly {
 			m.HandleLimitRecordResult(limitRecord, errors.New("read-only file system"))
 			return

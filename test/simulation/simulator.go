@@ -151,7 +151,7 @@ func (s *Simulator) roundToSteps(delay time.Duration) time.Duration {
 // Step advances the clock by Conditions.Step.
 func (s *Simulator) Step() {
 	s.Now = s.Now.Add(s.Conditions.Step)
-	if s.Machine != nil {
+	if s.Machine != nil && !s.isSyncing {
 		s.Machine.SetTime(s.Now)
 	}
 	s.Provider.advance()

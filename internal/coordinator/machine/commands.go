@@ -251,9 +251,10 @@ func (j *job) hasUnrecordedCommand() bool {
 	return j.record.CommandCount > j.checkpoint.Durable.CommandCount
 }
 
-// retryUnrecordedCommand makes a repeated command restart the backoff of its limit record.
+// retryUnrecordedCommand makes a repeated command restart the backoff of its limit record. During a write it does
+// nothing, or else each repetition on a slow work store would wait for a further limit record.
 func (j *job) retryUnrecordedCommand() {
-	if j.hasUnrecordedCommand() {
+	if j.hasUnrecordedCommand() && !j.checkpoint.IsWriting() {
 		j.recordCommand()
 	}
 }
@@ -315,11 +316,15 @@ func (c *Commands) PauseJob(id string) error {
 	if err := j.rejectFinalOutcome(); err != nil {
 		return err
 	}
-	if j.record.Outcome != statePaused {
+	switch {
+	case j.record.Outcome != statePaused:
 		recordRequest(j, "pause")
 		j.pause(causeRequest, "paused on request")
-	} else if j.checkpoint.IsDurable() && j.checkpoint.Durable.Outcome == statePaused ||
-		j.isIdle() && !j.checkpoint.CanPayForLimitRecord(statePaused) { // Without a limit record, the job can spend nothing.
+	case j.checkpoint.IsDurable() && j.checkpoint.Durable.Outcome == statePaused ||
+		j.isIdle() && !j.checkpoint.CanPayForLimitRecord(statePaused): // Without a limit record, the job can spend nothing.
+		return nil
+	case j.hasUnrecordedCommand():
+		j.retryUnrecordedCommand()
 		return nil
 	}
 	j.recordCommand()

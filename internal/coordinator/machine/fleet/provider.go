@@ -18,8 +18,9 @@ const (
 
 // rental is what the provider has been asked, and has said, about a gateway's VM.
 type rental struct {
-	pendingLaunch *wire.Launch
-	launchNumber  int
+	pendingLaunch    *wire.Launch
+	launchNumber     int
+	isLaunchDeferred bool
 	// isStartPending delays a stop, which must not overtake the start.
 	isStartPending     bool
 	hasUnsentExtension bool
@@ -32,6 +33,12 @@ type rental struct {
 	offer             *offer
 	previousGatewayID string
 }
+
+// HasPendingLaunch reports whether the provider has yet to be asked for the gateway's VM.
+func (g *Gateway) HasPendingLaunch() bool { return g.vm.pendingLaunch != nil }
+
+// DeferLaunch sets whether a pending launch waits for an extension of its lease.
+func (g *Gateway) DeferLaunch(isDeferred bool) { g.vm.isLaunchDeferred = isDeferred }
 
 // LeaseExtension moves a VM's lease deadline forward.
 type LeaseExtension struct {
@@ -165,7 +172,8 @@ func (p *Provider) TakeCalls(durableLaunchNumber int) (calls Calls) {
 	f := p.fleet
 	for _, g := range f.gateways {
 		vm := &g.vm
-		if vm.pendingLaunch != nil && vm.launchNumber <= durableLaunchNumber {
+		if vm.pendingLaunch != nil && vm.launchNumber <= durableLaunchNumber && !vm.isLaunchDeferred {
+			vm.pendingLaunch.LeaseDeadlineUnixNanos = g.Account.LeaseDeadline().UnixNano()
 			calls.Launches = append(calls.Launches, vm.pendingLaunch)
 			vm.pendingLaunch = nil
 		}

@@ -20,6 +20,8 @@ func ApplyTimeouts(f *Fleet) {
 	suspicionTimeout := f.timers.Suspicion + min(f.computeOverloadGrace(), f.timers.Suspicion)
 	for _, g := range f.gateways {
 		switch cause := findLossCause(g); {
+		case cause != "" && g.HasPendingLaunch():
+			g.Stop() // No VM has failed, and the account is refunded.
 		case cause != "":
 			g.DeclareLost(cause)
 		case g.state == Active && g.isSilentFor(suspicionTimeout):

@@ -28,6 +28,11 @@ const (
 	limitRecordRetryInterval = time.Second
 	// limitRecordStallTimeout is the duration from which a write that has not returned counts as a failure.
 	limitRecordStallTimeout = 10 * time.Second
+	// maxLimitRecordLatency bounds the measured latency, because a longer write is an outage.
+	maxLimitRecordLatency = 30 * time.Second
+	// The step pays for the VMs during stepLatencyFactor times that latency, or else the leases that wait for one limit
+	// record would need the next one by the time that it is durable.
+	stepLatencyFactor = 3
 	// A retry that backs off waits for the age of its summary divided by limitRecordBackoffDivisor.
 	limitRecordBackoffDivisor = 2
 	// waitingLimitRecordBackoffDivisor replaces it for a job that continues, or is done, once the limit record is written.
@@ -100,6 +105,8 @@ type Checkpoint struct {
 	requestTime, lastFailure time.Time
 	// issueTime is when the last limit record was issued, and summaryTime when the first one with the same summary was.
 	issueTime, summaryTime time.Time
+	// latency is the recent peak of the time from the issue of a limit record to its confirmation, which includes a commit.
+	latency time.Duration
 
 	limitRecordCharge RequestCharge
 	billCharge        func(RequestCharge)
@@ -148,6 +155,9 @@ func (c *Checkpoint) SetCap(maxCost units.Money) {
 
 // IsDurable reports whether the last limit record issued is in the work store.
 func (c *Checkpoint) IsDurable() bool { return c.state == limitRecordDurable }
+
+// IsWriting reports whether the write of the last limit record issued has yet to return.
+func (c *Checkpoint) IsWriting() bool { return c.state == limitRecordWriting }
 
 // RequireLimitRecord asks for a new limit record after a change that no gateway has to echo, so that only a limit
 // record reveals its rollback.
@@ -290,7 +300,7 @@ func (c *Checkpoint) payForLimitRecord(outcome hopcopyv1.JobState) bool {
 func (c *Checkpoint) Update(b *Budget, summary Summary) bool {
 	c.cap = b.Cap
 	c.prepayRequests((b.Stage == Preparing || b.Stage == Copying) && len(b.fleet.Gateways()) > 0)
-	if c.state == limitRecordWriting && c.clock.HasElapsed(c.issueTime, limitRecordStallTimeout) {
+	if c.state == limitRecordWriting && c.clock.HasElapsed(c.issueTime, max(limitRecordStallTimeout, 2*c.latency)) {
 		c.Failure = errLimitRecordStalled // The write may still succeed, so no other one replaces it.
 	}
 	summary.requestCount = c.requestCount
@@ -373,7 +383,8 @@ func (c *Checkpoint) chooseAmount(b *Budget, state hopcopyv1.JobState) (amount u
 		step = min(step, totalCost.Scale(stepCostShare)+b.pricing.ComputeMinBudget(b.Spec))
 	}
 	step = max(step, minStepCostRatio*c.limitRecordCharge.Cost,
-		observedRate.ComputeCost(stepSpendDuration)+b.VMRate.ComputeCost(stepVMDuration))
+		observedRate.ComputeCost(stepSpendDuration)+b.VMRate.ComputeCost(max(stepVMDuration, stepLatencyFactor*c.latency)))
+	step = max(step, min(observedRate.ComputeCost(c.latency), b.Slack.Scale(stepSlackShare)))
 	// A loss of the replicated state forfeits the amount, and must leave the money that records the stop.
 	ceiling := c.cap
 	if b.IsAdmitted {
@@ -394,6 +405,7 @@ func (c *Checkpoint) ApplyResult(sequence uint64, err error) {
 		c.recordFailure(err)
 	default:
 		c.state = limitRecordDurable
+		c.latency = max(min(c.clock.Since(c.issueTime), maxLimitRecordLatency), c.latency*3/4)
 		c.limit, c.DurableForfeit = c.Amount, c.Amount
 		c.Durable = c.issued
 		c.Failure, c.hasWriteFailed = nil, false

@@ -1,6 +1,8 @@
 package funding
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
@@ -87,6 +89,11 @@ func UpdateGrants(b *Budget) (isDenied bool) {
 			totalShortfall += g.computeShortfall()
 		}
 	}
+	// One that has used half of its control allowance goes first. It would fall silent if others took each limit record.
+	lowBalance := -b.pricing.Allowances.Control / 2
+	slices.SortStableFunc(grants, func(first, second grant) int {
+		return cmp.Compare(min(first.computeBalance(), lowBalance), min(second.computeBalance(), lowBalance))
+	})
 	isScarce := b.IsStarved || totalShortfall > b.computeSpendable()
 	for _, g := range grants {
 		if isScarce {

@@ -19,6 +19,9 @@ const (
 	finalLeaseSurplusShare = 2.0 / 3
 	// leaseSlackShare is the part of the slack that leases above the usual one may tie up.
 	leaseSlackShare = 1.0 / 32
+	// A renewal may wait for a limit record in progress, for its own and for a commit. A lease covers that twice.
+	// See journal/bug-515-lease-ends-before-start.md.
+	leaseLatencyFactor = 6
 )
 
 // computeTightDuration returns the VM time that a job's surplus must pay for, or else its leases end with it.
@@ -28,6 +31,15 @@ func computeTightDuration(pricing *RentalPricing) time.Duration { return pricing
 func computeFinalLeaseMargin(b *Budget, surplus units.Money, limit time.Duration) time.Duration {
 	seconds := float64(max(surplus-b.computeRefundableCost(0), 0)) * finalLeaseSurplusShare / float64(max(b.VMRate, 1))
 	return policy.Clamp(units.ConvertSeconds(seconds), replan.MinLeaseMargin, limit)
+}
+
+// computeLatencyLease returns the lease that the latency of limit records calls for, as far as the surplus pays for it.
+func computeLatencyLease(b *Budget) time.Duration {
+	if b.pricing.isLeaseFixed {
+		return 0
+	}
+	limit := min(leaseLatencyFactor*b.checkpoint.latency, b.pricing.ComputeLongestLease())
+	return computeFinalLeaseMargin(b, b.ComputeUnspent()-b.PlannedCost, limit)
 }
 
 func chooseLeaseDuration(b *Budget) time.Duration {
@@ -50,10 +62,11 @@ func chooseLeaseDuration(b *Budget) time.Duration {
 
 // RenewLeases extends the leases that are due.
 func RenewLeases(b *Budget, now time.Time) {
-	duration := chooseLeaseDuration(b)
+	duration := max(chooseLeaseDuration(b), computeLatencyLease(b))
 	deadline := now.Add(duration)
 	for _, g := range b.fleet.Gateways() {
 		remaining := g.Account.LeaseDeadline().Sub(now)
+		g.DeferLaunch(false)
 		if g.State() >= fleet.Stopping || g.Account.IsLeaseFinal() || remaining > duration-duration/leaseRenewalDivisor {
 			continue
 		}
@@ -63,6 +76,8 @@ func RenewLeases(b *Budget, now time.Time) {
 			b.IsStarved = b.IsStarved || remaining < min(duration, quote.DefaultLease)*3/4
 		case b.requestCommitment(cost):
 			g.ExtendLease(deadline)
+		case g.HasPendingLaunch():
+			g.DeferLaunch(remaining < leaseLatencyFactor/2*b.checkpoint.latency)
 		case b.checkpoint.Failure != nil && remaining < fleet.FinalReportTimeout && g.State() != fleet.Suspected:
 			g.Stop() // No limit record will renew its lease in time, and the end of that lease would forfeit its grant.
 		}

@@ -116,7 +116,7 @@ func (t RentalPricing) ApplyRental(rental Rental) *RentalPricing {
 	return &t
 }
 
-// chooseVMTerms returns the lease and the allowances of a new gateway in region. Only a final lease covers workTime.
+// chooseVMTerms returns the lease and the allowances of a new gateway in region.
 func (t *RentalPricing) chooseVMTerms(region string, workTime time.Duration) (time.Duration, ledger.Allowances) {
 	if !t.rental.IsPoolRegion(region) {
 		return t.Lease + workTime, t.Allowances
@@ -150,7 +150,7 @@ func (t *RentalPricing) ComputeLongestLease() time.Duration {
 func chooseWorkTime(b *Budget) time.Duration {
 	switch {
 	case !b.pricing.Allowances.VM.IsLeaseFinal:
-		return 0
+		return max(computeLatencyLease(b)-b.pricing.Lease, 0)
 	case b.Stage == Copying:
 		// A chunk that takes longer than a lease is lost with each VM, so leases grow while nothing is delivered.
 		stallTime := min(2*b.TimeSinceProgress, maxStallLeaseCount*b.pricing.Lease)
