@@ -115,13 +115,26 @@ func (m *Member) transferLeadership(
 	}
 }
 
+// An attachmentPeriod starts when a term first serves, because no gateway can attach while it loads its state.
+type attachmentPeriod struct{ start time.Time }
+
+// update reports whether attachmentTimeout has elapsed.
+func (p *attachmentPeriod) update(now time.Time, isServing bool) bool {
+	if p.start.IsZero() && isServing {
+		p.start = now
+	}
+	return !p.start.IsZero() && now.Sub(p.start) >= attachmentTimeout
+}
+
 // monitorPeers runs until ctx, the context of term, ends. It ends the term as soon as a peer leads a newer Raft term,
 // which a member with a stalled disk does not learn from its own replica.
 func (m *Member) monitorPeers(ctx context.Context, replica *replica, term *etcdTerm) {
 	raftTerm := replica.etcd.Server.Term()
-	termStart := time.Now()
+	var attachment attachmentPeriod
 	evictions := evictor{member: m, replica: replica, term: term}
 	for len(m.config.Peers) > 0 && concurrent.Sleep(ctx, healthPollInterval) == nil {
+		health := m.config.Health
+		hasAttachmentEnded := health != nil && attachment.update(time.Now(), health.IsServing())
 		if term.pendingWriteCount.Load() == 0 && !evictions.isObservationDue() {
 			continue
 		}
@@ -132,8 +145,7 @@ func (m *Member) monitorPeers(ctx context.Context, replica *replica, term *etcdT
 		}
 		evictions.observePeers(ctx, statuses)
 		// The attached gateways may not reach the successor, which would then transfer the leadership back.
-		health := m.config.Health
-		if time.Since(termStart) >= attachmentTimeout && health != nil {
+		if hasAttachmentEnded {
 			m.transferLeadership(ctx, replica, errUnreachableLeader, func(id string) bool {
 				return statuses[id].GetHasStrandedGateway() && health.CheckSuccessor(statuses[id].GetCallingGatewayIds()) &&
 					m.config.Peers.canServe(ctx, id, peerCallTimeout)

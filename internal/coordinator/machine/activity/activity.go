@@ -89,7 +89,12 @@ func (m *Meter) AddSample(view *hopcopyv1.Job, plannedRate units.Gbps) *hopcopyv
 // ComputeThroughput returns the rate at which the slowest destination receives payload.
 func (m *Meter) ComputeThroughput() units.Gbps {
 	first, last, duration := m.getSpan()
-	return units.ComputeRate(units.Bytes(first.GetRemainingBytes()-last.GetRemainingBytes()), duration)
+	rate := units.ComputeRate(units.Bytes(first.GetRemainingBytes()-last.GetRemainingBytes()), duration)
+	if len(last.destinations) == 0 { // A verification has none.
+		return rate
+	}
+	// After lost tasks, RemainingBytes stays constant until their bytes have been delivered again.
+	return max(rate, m.computeDestinationRate(last.slowestIndex))
 }
 
 // countRemainingBytes returns the bytes that one of the destinations of view has yet to get.

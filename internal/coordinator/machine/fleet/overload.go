@@ -50,6 +50,10 @@ func (f *Fleet) computeOverloadGrace() time.Duration {
 }
 
 // isPresumedDead reports whether the gateway has been silent for timeout, and for longer than overload explains.
+// After a leader change or a freeze, all gateways reconnect at once, which overloads the coordinator itself.
 func (g *Gateway) isPresumedDead(timeout time.Duration) bool {
+	if !g.fleet.clock.HasListenedSince(g.lastMessage) {
+		return g.isSilentFor(timeout + g.fleet.timers.OverloadGrace)
+	}
 	return g.isSilentFor(timeout + g.fleet.computeOverloadGrace())
 }

@@ -37,5 +37,8 @@ func (c *Clock) HasElapsed(start time.Time, duration time.Duration) bool {
 	return c.Since(start) >= duration && c.Since(c.listeningSince) >= duration
 }
 
+// HasListenedSince reports whether the machine has been neither loaded nor frozen after start.
+func (c *Clock) HasListenedSince(start time.Time) bool { return !start.Before(c.listeningSince) }
+
 // Clamp returns the value in [low, high] that is nearest to value. If low exceeds high, it returns high.
 func Clamp[T cmp.Ordered](value, low, high T) T { return min(max(value, low), high) }
