@@ -1,4 +1,4 @@
-# Bug 464 (open): a link that heals in two steps is not probed again
+# Bug 464: a link that heals in two steps is not probed again
 
 - **Symptom:** Two direct destinations under a loose cap. One link falls to 10%, improves to 30% and then heals. Its destination stays at 0.0065 of 0.016 Gbps,
   the status names the link, and no `link_recovered` follows. It costs time only. It occurred in 3 of 6 runs on real processes, and in 2 of 4 with that day's first build.
@@ -6,8 +6,8 @@
 - **Cause:** The slowdown ends at the retry, and `applyDrop` then makes 30% the link's estimate, because that is above `profileErrorShare`. No slowdown is left to expire.
   `HasSlowLinks` stays true, so `Tracker.adaptShare` fixes the trailing share. If that share offers the link no more than its estimate, the estimate cannot rise, and each waits for the other.
   Runs whose share reached 1 before the estimate fell recovered within 6 s of the heal.
-- **Workaround:** `job pause` and `job resume` discard the estimates. In 3 of 3 real runs, the destination had 0.018 Gbps 15 s later.
-- **Test:** `TestKnownBug464TrailingDestinationStaysSlowAfterItsLinkHealsInTwoSteps` passes while the bug exists, and checks the workaround.
+- **Fix:** A link that has not proved its recovery is not taken for an error of the profile. At 30% it stays in a slowdown, which expires and is tested again.
+- **Test:** `TestTrailingDestinationRecoversAfterItsLinkHealsInTwoSteps`. The fix has run only in virtual time.
 
 ## A fix that failed
 

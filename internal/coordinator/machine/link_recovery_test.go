@@ -29,9 +29,7 @@ func TestRecoveryOfALinkIsReportedOnceAcrossRestartsOfTheCoordinator(t *testing.
 	require.Equal(t, 1, s.CountEvents("link_recovered"))
 }
 
-// This is an expected failure: it passes only while the bug in journal/bug-464-healed-link-not-probed.md exists.
-// A fix must replace the assertions after the heal by those after the resume.
-func TestKnownBug464TrailingDestinationStaysSlowAfterItsLinkHealsInTwoSteps(t *testing.T) {
+func TestTrailingDestinationRecoversAfterItsLinkHealsInTwoSteps(t *testing.T) {
 	s := newCloudScenario(t, 2*looseCap, func(region *profile.Region) { region.VMEgress = 2 })
 	s.spec.Strategy = "direct"
 	healthyRate := float64(s.startSteadyJob()) / 2 // The source sends a copy to each destination.
@@ -45,12 +43,6 @@ func TestKnownBug464TrailingDestinationStaysSlowAfterItsLinkHealsInTwoSteps(t *t
 
 	delete(s.Network.LinkFactors, link)
 	s.RunFor(3 * time.Minute)
-	require.Less(t, s.Jobs[s.id].Destinations[1].ThroughputGbps, 0.8*healthyRate, "bug 464 no longer occurs")
-	require.Zero(t, s.CountEvents("link_recovered"), "bug 464 no longer occurs")
-
-	require.NoError(t, s.Machine.PauseJob(s.id))
-	s.RunUntil(func() bool { return !s.Jobs[s.id].State.IsActive() })
-	require.NoError(t, s.Machine.ResumeJob(s.id, nil))
-	s.RunFor(4 * slowBoot)
-	require.Greater(t, s.Jobs[s.id].Destinations[1].ThroughputGbps, 0.9*healthyRate)
+	require.Greater(t, s.Jobs[s.id].Destinations[1].ThroughputGbps, 0.9*healthyRate, s.FormatEvents())
+	require.Equal(t, 1, s.CountEvents("link_recovered"), s.FormatEvents())
 }

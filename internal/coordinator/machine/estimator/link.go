@@ -160,7 +160,8 @@ func (l *link) applyEvidence(now time.Time, e linkEvidence) {
 // applyDrop applies two consecutive windows below the estimate. If they disagree, a fault began or ended in one.
 func (l *link) applyDrop(now time.Time, first, second units.Gbps) {
 	threshold := outageShare * l.rate
-	if l.rate == l.prior {
+	// A link that has yet to recover stays in a slowdown, which expires. A low estimate would never be tested again.
+	if l.rate == l.prior && l.recoveryRate == 0 {
 		threshold = profileErrorShare * l.rate
 	}
 	switch {
