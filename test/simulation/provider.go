@@ -53,7 +53,10 @@ type VM struct {
 	priorLifetime time.Duration
 	// idleEnd is zero unless the VM waits for the next gateway.
 	idleEnd time.Time
-	invoice *Invoice
+	// nextGatewayID has taken the VM over, which only handoverLeader knows. Any other leader stops a VM by its name.
+	nextGatewayID  string
+	handoverLeader *machine.Machine
+	invoice        *Invoice
 }
 
 func (vm *VM) addCharges(invoice *Invoice, now time.Time) {
@@ -211,6 +214,9 @@ func (p *Provider) applyOutput(output machine.Output) {
 // stopVM confirms the stop when the billing ends, unless the call has timed out by then.
 func (p *Provider) stopVM(m *machine.Machine, id string) {
 	g := p.gatewaysByID[id]
+	for g != nil && g.nextGatewayID != "" && g.handoverLeader != m {
+		g = p.gatewaysByID[g.nextGatewayID]
+	}
 	switch {
 	case p.Outage != nil:
 	case g == nil || g.hasEnded(p.s.Now):
@@ -279,6 +285,7 @@ func (p *Provider) takeOverVM(launch *wire.Launch) error {
 		return provision.ErrNoCapacity
 	}
 	previous.Terminate()
+	previous.nextGatewayID, previous.handoverLeader = launch.GatewayId, p.s.Machine
 	p.HandoverCount++
 	p.addVM(VM{
 		Launch:        launch,

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/fleet"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/storage"
+	"github.com/hopcopy/hopcopy/internal/provision"
 )
 
 const (
@@ -92,6 +93,24 @@ func withdrawUnusableOffers(j *job, launchRequests fleet.LaunchRequests) (hasWit
 		}
 	}
 	return hasWithdrawn
+}
+
+// restoreHandovers keeps each VM that a restored gateway may have taken over until that gateway reports or is lost.
+// A provisioner that did not pass the VM on would stop it in the name of the previous gateway.
+func restoreHandovers(table *jobTable) {
+	releasingByVMName := map[string]*fleet.Gateway{}
+	for _, g := range table.gatewaysByID {
+		if g.State() == fleet.Releasing {
+			releasingByVMName[provision.GetVMName(g.ID)] = g.Gateway
+		}
+	}
+	for _, g := range table.gatewaysByID {
+		if previous := releasingByVMName[provision.GetVMName(g.ID)]; previous != nil && g.IsBooting() {
+			if previous.OfferVM(); previous.IsOffered() {
+				g.AcceptOffer(previous)
+			}
+		}
+	}
 }
 
 // endHandover closes the account of the gateway whose VM g has taken over, or else lets that VM be stopped.

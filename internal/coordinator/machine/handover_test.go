@@ -116,6 +116,20 @@ func TestJobRentsAVMIfTheOfferedOneHasDied(t *testing.T) {
 	require.Equal(t, 2, s.Provider.HandoverCount)
 }
 
+func TestNewLeaderKeepsAVMThatAnotherJobHasJustTakenOver(t *testing.T) {
+	s := newHandoverScenario(t, 1)
+	ids := s.submitSmallJobs(2)
+	s.RunUntil(func() bool { return s.Provider.HandoverCount > 0 })
+	takenOver := s.Provider.Running[len(s.Provider.Running)-1]
+	s.KillLeader(0)
+	for _, id := range ids {
+		require.Equal(t, done, s.WaitForJob(id).State)
+	}
+	require.True(t, takenOver.Counters.Final, s.FormatEvents())
+	require.Zero(t, s.CountEvents("stop_unconfirmed"), s.FormatEvents())
+	s.waitForAllVMs()
+}
+
 // The simulator compares each job's invoice with its cap and its spend at every step.
 func TestHandoversKeepEveryCapUnderFaults(t *testing.T) {
 	for seed := range uint64(8) {

@@ -45,6 +45,9 @@ func (h *reportHandler) HandleReport(gatewayID string, streamID uint64, report *
 		return false
 	}
 	g.Stream.Open(g, streamID)
+	if g.IsBooting() {
+		endHandover(h.table, g, true) // The result of its start may be late, or have gone to an earlier leader.
+	}
 	if err := applyReport(j, g, report); err != nil {
 		declareFaulty(j, g, err.Error())
 		return false

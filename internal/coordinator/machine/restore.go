@@ -82,6 +82,7 @@ func (m *Machine) FinishRestore(limitRecords []*wire.SpendLimitRecord) {
 		}
 	}
 	m.cluster.finished.restoredIDHashes = nil
+	restoreHandovers(m.cluster.jobTable)
 	for _, j := range m.cluster.jobs {
 		// Money that the predecessor still withheld means that it had not verified its own records.
 		isExact := m.cluster.config.Rental.Coordinator.Takeover.HasExactState && j.ledger.Unverified() == 0

@@ -11,7 +11,7 @@ import (
 const offerDuration = provision.IdleVMTimeout / 3
 
 // An offer delays the stop of a VM whose gateway has stopped in order, so that another job can take it over.
-// It is not stored: a new leader stops the VM, or finds that the gateway's ID names none any more.
+// It is not stored: a new leader stops the VM, unless a booting gateway has its name.
 type offer struct {
 	end time.Time
 	// isAccepted is set once another job has a gateway for the VM.

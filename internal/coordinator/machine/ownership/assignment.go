@@ -3,6 +3,7 @@ package ownership
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -69,7 +70,7 @@ func (r Registry) FillAssignment(job *hopcopyv1.Job, historyStart time.Time, ass
 	}
 }
 
-// addEndedJobs lists the first of ends, and starts the history of assignment after the others. The ExternalEndedJobIds
+// addEndedJobs lists the latest of ends, and starts the history of assignment after the others. The ExternalEndedJobIds
 // keep at most half of the free bytes.
 func addEndedJobs(assignment *wire.Assignment, ends []JobEnd) {
 	externalIDs := assignment.ExternalEndedJobIds
@@ -82,11 +83,11 @@ func addEndedJobs(assignment *wire.Assignment, ends []JobEnd) {
 	}
 	assignment.ExternalEndedJobIds = externalIDs[start:]
 
-	// The start of the history does not cover a job without an end time, so those come first.
-	slices.SortStableFunc(
-		ends,
-		func(a, b JobEnd) int { return cmp.Compare(min(a.EndUnixNanos, 1), min(b.EndUnixNanos, 1)) },
-	)
+	// The start of the history does not cover a job without an end time, so those come first. The latest follow, which
+	// keeps that start as far as possible from the clocks of the gateways that are claiming.
+	slices.SortStableFunc(ends, func(a, b JobEnd) int {
+		return cmp.Compare(cmp.Or(b.EndUnixNanos, math.MaxInt64), cmp.Or(a.EndUnixNanos, math.MaxInt64))
+	})
 	for _, end := range ends {
 		if freeBytes -= len(end.ID) + jobIDFramingBytes; freeBytes >= 0 && len(assignment.EndedJobIds) < MaxEndedJobCount {
 			assignment.EndedJobIds = append(assignment.EndedJobIds, end.ID)

@@ -32,4 +32,11 @@ func TestAssignmentCoversEachEndedJobByIDOrByTime(t *testing.T) {
 	require.Len(t, assignment.EndedJobIds, MaxEndedJobCount)
 	require.NotContains(t, assignment.EndedJobIds, "job-1")
 	require.EqualValues(t, 1002, assignment.HistoryStartUnixSeconds)
+
+	// A long job that has just ended must not move the start to the present, which a slow clock has not reached.
+	records[1].EndUnixNanos = time.Unix(9000, 0).UnixNano()
+	assignment = &wire.Assignment{}
+	registry.FillAssignment(job, time.Unix(500, 0), assignment)
+	require.Contains(t, assignment.EndedJobIds, "job-1")
+	require.EqualValues(t, 1003, assignment.HistoryStartUnixSeconds)
 }
