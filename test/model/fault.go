@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -32,6 +33,8 @@ var errConnectionReset = errors.New("connection reset")
 // A faultInjector runs the events of the current job when the requests of the cluster trigger them.
 type faultInjector struct {
 	world *world
+	// addedLatency precedes every request of the cluster, in nanoseconds.
+	addedLatency atomic.Int64
 
 	mutex sync.Mutex
 	// jobs holds the unfinished ones, in submit order.
@@ -167,6 +170,11 @@ func (f *faultInjector) interceptRequest(ctx context.Context, request *membucket
 			job.waitForTurn(ctx)
 		}
 		f.world.cluster.BillRequest(caller, request.Bucket.Region, request.Usage)
+	}
+	f.world.coverage.addCase("store request")
+	if latency := time.Duration(f.addedLatency.Load()); latency > 0 &&
+		(concurrent.Sleep(ctx, latency) != nil || caller.HasCrashed()) {
+		return errConnectionReset
 	}
 	before, after := classifyRequest(request)
 	if f.hasOutage(request.Bucket) {

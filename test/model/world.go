@@ -190,6 +190,8 @@ func (w *world) runStep(step history.Step) {
 		w.checkVerificationJob(step.Verification)
 	case history.VerbLatency:
 		w.faults.setLatencySeed(step.Seed)
+	case history.VerbSlowStores:
+		w.faults.addedLatency.Store(int64(step.Duration))
 	case history.VerbShards, history.VerbStream: // They have configured the cluster.
 	case history.VerbLoseMounts:
 		w.loseMountRecords(step.Path)

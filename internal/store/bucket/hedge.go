@@ -52,21 +52,32 @@ type hedgePolicy struct {
 	usualWait     time.Duration
 	// unearnedCount is the number of hedges that responses have not earned yet.
 	unearnedCount float64
+	// backoffCount doubles the timeout of every request until a response is on time again. Abandoned attempts give
+	// no sample, so usualWait alone would never follow a bucket that has become slow.
+	backoffCount int
 }
 
 // getTimeout returns the wait after which a request that has had hedgeCount hedges may get another.
 func (p *hedgePolicy) getTimeout(hedgeCount int) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	return p.computeBaseTimeout() << max(hedgeCount, p.backoffCount)
+}
+
+// computeBaseTimeout requires the mutex.
+func (p *hedgePolicy) computeBaseTimeout() time.Duration {
 	if p.responseCount == 0 {
-		return initialHedgeTimeout << hedgeCount
+		return initialHedgeTimeout
 	}
-	return max(minHedgeTimeout, hedgeFactor*p.usualWait) << hedgeCount
+	return max(minHedgeTimeout, hedgeFactor*p.usualWait)
 }
 
 func (p *hedgePolicy) recordResponse(wait time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if wait < p.computeBaseTimeout() {
+		p.backoffCount = 0
+	}
 	p.unearnedCount = max(0, p.unearnedCount-hedgeShare)
 	p.waits[p.responseCount%waitSampleCount] = wait
 	p.responseCount++
@@ -78,14 +89,17 @@ func (p *hedgePolicy) recordResponse(wait time.Duration) {
 	}
 }
 
-// admitHedge reports whether a request that has reached its timeout is hedged.
-func (p *hedgePolicy) admitHedge() bool {
+// admitHedge reports whether a request that has reached timeout is hedged.
+func (p *hedgePolicy) admitHedge(timeout time.Duration) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if !p.stalls.hasRecentStall() || p.unearnedCount+1 > maxHedgeBurst {
 		return false
 	}
 	p.unearnedCount++
+	if timeout >= p.computeBaseTimeout()<<p.backoffCount { // Concurrent requests double it once.
+		p.backoffCount++
+	}
 	p.stalls.recordStall()
 	return true
 }

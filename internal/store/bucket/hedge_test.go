@@ -90,6 +90,17 @@ func TestBucketThatSlowsDownGetsFewHedges(t *testing.T) {
 	})
 }
 
+func TestHedgeTimeoutFollowsABucketThatHasBecomeSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const latency = 5 * time.Second
+		b := newStallingBucket(t)
+		b.timeRequest(t.Context(), http.MethodGet, latency)
+		require.Equal(t, latency, b.timeRequest(t.Context(), http.MethodGet, latency))
+		b.timeRequest(t.Context(), http.MethodGet, usualLatency)
+		require.Less(t, b.timeRequest(t.Context(), http.MethodGet, stallDuration, usualLatency), 5*usualLatency)
+	})
+}
+
 func TestStallBesideAnsweredRequestsRaisesOnlyItsOwnTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newStallingBucket(t)

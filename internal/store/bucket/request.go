@@ -210,6 +210,11 @@ func (r *Requester) RunRequest(ctx context.Context, request Request, send func(c
 	var history attemptHistory
 	return retry.RunAttempts(ctx, r.retryTimeout, func() error {
 		admissionErr, err := r.runAttempt(ctx, request, &history, send)
+		for admissionErr == nil && errors.Is(err, ErrHedged) { // A hedge is no failure, and starts no retry timeout.
+			history.lastErr = err
+			history.hedgeCount++
+			admissionErr, err = r.runAttempt(ctx, request, &history, send)
+		}
 		if admissionErr != nil && history.lastErr != nil {
 			return backoff.Permanent(fmt.Errorf("%w after: %w", admissionErr, history.lastErr))
 		} else if admissionErr != nil {
@@ -218,9 +223,7 @@ func (r *Requester) RunRequest(ctx context.Context, request Request, send func(c
 		if err != nil && ctx.Err() == nil && request.OnStreamFailure != nil {
 			request.OnStreamFailure(err)
 		}
-		if history.lastErr = err; errors.Is(err, ErrHedged) {
-			history.hedgeCount++
-		} else if r.recordFailure != nil && retry.IsTransient(err) {
+		if history.lastErr = err; r.recordFailure != nil && retry.IsTransient(err) {
 			r.recordFailure()
 		}
 		return err
@@ -290,7 +293,7 @@ func (r *Requester) runAttempt(
 		r.hasSucceeded.Store(true)
 	}
 	switch {
-	case ctx.Err() != nil, current.admissionErr != nil:
+	case ctx.Err() != nil, current.admissionErr != nil, errors.Is(err, ErrHedged):
 	case !retry.IsTransient(err):
 		if !request.IsSlow {
 			r.recordResponse(current)

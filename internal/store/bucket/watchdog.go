@@ -68,7 +68,7 @@ func (w *watchdog) checkTimeout() {
 	switch wait := time.Since(w.waitStartTime); {
 	case wait >= w.timeout:
 		w.cancel(errStalled)
-	case w.hedgeTimeout > 0 && wait >= w.hedgeTimeout && w.hedges.admitHedge():
+	case w.hedgeTimeout > 0 && wait >= w.hedgeTimeout && w.hedges.admitHedge(w.hedgeTimeout):
 		w.cancel(ErrHedged)
 	default:
 		w.timer.Reset(w.limitDelay(w.timeout - wait))

@@ -51,6 +51,7 @@ const (
 	VerbLoseMounts Verb = "lose-mounts"
 	VerbExpect     Verb = "expect"
 	VerbSleep      Verb = "sleep"
+	VerbSlowStores Verb = "slow-stores"
 	VerbVerify     Verb = "verify"
 	VerbCopy       Verb = "cp"
 	VerbVerifyJob  Verb = "verify-job"
@@ -79,8 +80,8 @@ var argumentsByVerb = map[Verb]string{
 	VerbRelabel: "pl", VerbCorrupt: "p", VerbLatency: "s", VerbExpect: "pww", VerbSleep: "d", VerbVerify: "p",
 	VerbPause: "", VerbCancel: "", VerbCrash: "", VerbCrashAll: "", VerbCrashRelays: "", VerbIsolate: "d",
 	VerbRestart: "d", VerbLoseState: "", VerbStall: "d", VerbReject: "", VerbOutage: "d", VerbHold: "",
-	VerbStallReads: "d",
-	VerbShards:     "s", VerbStream: "", VerbLoseMounts: "p",
+	VerbStallReads: "d", VerbSlowStores: "d",
+	VerbShards: "s", VerbStream: "", VerbLoseMounts: "p",
 }
 
 // A Step is one line, or the action of an event. Only the fields of its verb are set.
