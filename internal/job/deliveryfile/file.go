@@ -2,11 +2,13 @@
 package deliveryfile
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/text/encoding/unicode"
@@ -54,8 +56,7 @@ func Parse(input io.Reader) (*File, error) {
 	}
 	root, err := decodeDocument(content)
 	if decodeErr, hasPosition := errors.AsType[*toml.DecodeError](err); hasPosition {
-		line, _ := decodeErr.Position()
-		return nil, fmt.Errorf("line %d: %s", line, strings.TrimPrefix(err.Error(), "toml: "))
+		return nil, convertSyntaxError(content, decodeErr)
 	} else if err != nil {
 		return nil, err
 	}
@@ -82,6 +83,26 @@ func Parse(input io.Reader) (*File, error) {
 		return nil, errors.New("the file has no partner; add a table [partners.NAME] with a destination and a filter")
 	}
 	return file, nil
+}
+
+// convertSyntaxError adds the line to err. The parser formats the first byte of an unexpected character as a code point,
+// so that is replaced by the character of content. In an escape sequence, the position of err is the backslash.
+func convertSyntaxError(content []byte, err *toml.DecodeError) error {
+	line, column := err.Position()
+	message := strings.TrimPrefix(err.Error(), "toml: ")
+	for range line - 1 {
+		_, content, _ = bytes.Cut(content, []byte("\n"))
+	}
+	rest := bytes.TrimPrefix(content[column-1:], []byte(`\`))
+	if len(rest) > 0 {
+		character, size := utf8.DecodeRune(rest)
+		description := fmt.Sprintf("%#U", character)
+		if character == utf8.RuneError && size == 1 {
+			description = fmt.Sprintf("%#x (not UTF-8)", rest[0])
+		}
+		message = strings.Replace(message, fmt.Sprintf("%#U", rest[0]), description, 1)
+	}
+	return fmt.Errorf("line %d: %s", line, message)
 }
 
 func parseFlag(key *node) (Flag, error) {

@@ -89,3 +89,19 @@ func TestPartnerMaySupplyOthers(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []bool{false, true}, []bool{file.Partners[0].Supplies, file.Partners[1].Supplies})
 }
+
+func TestSyntaxErrorNamesTheWholeCharacter(t *testing.T) {
+	for line, expected := range map[string]string{
+		"source = “runs”":         "U+201C '“'",
+		"source = \u00a0\"runs\"": `U+00A0`,
+		`source = "é" €`:          "U+20AC '€'",
+		`source = "a\€"`:          "U+20AC '€'",
+		"試料 = 1":                  "U+8A66 '試'",
+		"source = <runs>":         "U+003C '<'",
+		"source = \x93runs\x94":   "0x93 (not UTF-8)",
+	} {
+		_, err := Parse(strings.NewReader("# “comment”\n" + line + "\n"))
+		require.ErrorContains(t, err, "line 2: ")
+		require.ErrorContains(t, err, expected)
+	}
+}
