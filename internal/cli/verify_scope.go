@@ -16,6 +16,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/cli/render"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
+	jobspec "github.com/hopcopy/hopcopy/internal/job/spec"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
 	"github.com/hopcopy/hopcopy/internal/plan/quote"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -89,15 +90,19 @@ func (o *globalOptions) openRelative(
 	return opened, err
 }
 
-func (o *profileOptions) printReadCost(
+func (o *globalOptions) printReadCost(
 	command *cobra.Command, location *hopcopyv1.Location, tree *receipt.LocalTree,
 ) error {
 	network, err := o.loadUnscaledProfile()
 	if err != nil {
 		return err
 	}
-	region, err := network.LookupRegion(location.GetRegion())
-	if err != nil {
+	located := proto.CloneOf(location)
+	// The verification needs no region, so a failed lookup only makes the prices an assumption.
+	_ = jobspec.LookupRegion(command.Context(), located, o.getRemotes())
+	region, err := network.LookupRegion(located.GetRegion())
+	isAssumed := err != nil
+	if isAssumed {
 		network = profile.Builtin()
 		provider, _, _ := backend.FindProvider(location.GetUrl())
 		if region, err = network.LookupRegion(provider.RegionPrefix + provider.TypicalRegion); err != nil {
@@ -119,5 +124,9 @@ func (o *profileOptions) printReadCost(
 	fmt.Fprintf(command.ErrOrStderr(), "A full read of %s (%v) costs about %v within %s, and %v from outside.\n",
 		render.FormatObjectCount(total.ObjectCount), size, cost, region.Name,
 		cost+network.HighestPrice(region.Name).ComputeCost(size))
+	if isAssumed {
+		fmt.Fprintf(command.ErrOrStderr(),
+			"These prices assume %s, because the bucket's region is unknown or not in the profile.\n", region.Name)
+	}
 	return nil
 }
