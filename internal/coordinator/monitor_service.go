@@ -86,10 +86,10 @@ func summarizeJob(job *hopcopyv1.Job) *hopcopyv1.Job {
 		Id: job.Id, State: job.State, SubmitTime: job.SubmitTime, ElapsedSeconds: job.ElapsedSeconds,
 		Spec: &hopcopyv1.JobSpec{
 			Source: job.Spec.Source, Destinations: job.Spec.Destinations,
-			DryRun: job.Spec.DryRun, Labels: job.Spec.Labels,
+			DryRun: job.Spec.DryRun, Verification: job.Spec.Verification, Labels: job.Spec.Labels,
 		},
 		MaxCostNanodollars: job.MaxCostNanodollars, SpentNanodollars: job.SpentNanodollars,
 		ObjectsTotal: job.ObjectsTotal, ObjectsFailed: job.ObjectsFailed, BytesTotal: job.BytesTotal,
-		Destinations: job.Destinations,
+		Destinations: job.Destinations, Verification: job.Verification,
 	}
 }

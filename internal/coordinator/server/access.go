@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/hopcopy/hopcopy/internal/coordinator/consensus"
+	"github.com/hopcopy/hopcopy/internal/coordinator/server/web"
 	"github.com/hopcopy/hopcopy/internal/pki"
 )
 
@@ -19,12 +20,8 @@ const roleAnonymous pki.Role = ""
 
 // The pages for a browser whose token is wrong, or cannot be checked yet.
 const (
-	pageHead = `<!doctype html><meta name="viewport" content="width=device-width"><title>hopcopy</title>
-<link rel="icon" href="data:,">`
-	rejectionPage = pageHead +
-		`<p>This link has no valid read token. Run <code>hopcopy cluster page</code> for the current link.`
-	retryPage = pageHead + `<meta http-equiv="refresh" content="1">
-<p>This coordinator has not caught up with the others. This page reloads until it has.`
+	rejectionPage = `<p>This link has no valid read token. Run <code>hopcopy cluster page</code> for the current link.`
+	retryPage     = `<p>This coordinator has not caught up with the others. This page reloads until it has.`
 )
 
 var errNoReadAccess = errors.New(
@@ -75,7 +72,7 @@ func rejectCaller(writer http.ResponseWriter, request *http.Request, err error) 
 		writer.Header().Set("WWW-Authenticate", "Bearer")
 	}
 	if code == connect.CodeUnauthenticated && acceptsHTML(request) {
-		writePage(writer, http.StatusUnauthorized, rejectionPage)
+		web.WriteErrorPage(writer, http.StatusUnauthorized, rejectionPage)
 		return
 	}
 	if code == connect.CodeUnauthenticated {
@@ -98,7 +95,7 @@ func requireLeadership(member *consensus.Member, next http.Handler) http.Handler
 // writeUnavailable makes a browser repeat its navigation, which it would not do after a JSON error.
 func writeUnavailable(writer http.ResponseWriter, request *http.Request, err error) {
 	if acceptsHTML(request) {
-		writePage(writer, http.StatusServiceUnavailable, retryPage)
+		web.WriteRetryPage(writer, http.StatusServiceUnavailable, retryPage)
 	} else {
 		writeError(writer, request, connect.CodeUnavailable, err)
 	}
@@ -106,12 +103,6 @@ func writeUnavailable(writer http.ResponseWriter, request *http.Request, err err
 
 func acceptsHTML(request *http.Request) bool {
 	return strings.Contains(request.Header.Get("Accept"), "text/html")
-}
-
-func writePage(writer http.ResponseWriter, statusCode int, page string) {
-	writer.Header().Set("Content-Type", "text/html; charset=utf-8")
-	writer.WriteHeader(statusCode)
-	fmt.Fprint(writer, page)
 }
 
 func writeError(writer http.ResponseWriter, request *http.Request, code connect.Code, err error) {

@@ -52,8 +52,7 @@ func (e Endpoint) RunProxy(ctx context.Context, listener net.Listener) error {
 		// The page reports a failed request and sends another.
 		ErrorLog: log.New(io.Discard, "", 0),
 		ErrorHandler: func(writer http.ResponseWriter, _ *http.Request, _ error) {
-			writer.Header().Set("Refresh", "2")
-			http.Error(writer, "No coordinator answers. This page reloads until one does.", http.StatusBadGateway)
+			WriteRetryPage(writer, http.StatusBadGateway, "<p>No coordinator answers. This page reloads until one does.")
 		},
 	}}
 	context.AfterFunc(ctx, func() { server.Close() })

@@ -3,7 +3,12 @@ import { formatBytes, formatCount, formatDuration, formatMoney, formatRate, form
 
 // The statuses of 'job report' for the keys that the source has, and for those that it no longer has.
 const LISTED_STATUSES = ["copied", "reused", "adopted", "unchanged", "pending", "failed", "deferred"];
-const REMOVED_STATUSES = ["removedAtSource", "excluded", "deleted"];
+const REMOVED_STATUSES = ["removedAtSource", "deleted"];
+
+// Returns the sum of one field of ObjectCounts over the destinations.
+export function sumCounts(job, field) {
+  return (job.destinations ?? []).reduce((sum, { counts }) => sum + parseNumber(counts?.[field]), 0);
+}
 
 // A job of an older release has no counts by status.
 function computeFailedShare(job, { counts }) {
@@ -36,12 +41,30 @@ function rankDestinations(job) {
     .sort((a, b) => isWaiting(a) - isWaiting(b) || a.percentage - b.percentage || b.needed - a.needed);
 }
 
-export function findSlowestProgress(job) {
-  return rankDestinations(job)[0];
+function computeCheckedProgress({ verification = {}, bytesTotal }) {
+  const [checked, total] = [verification.bytesChecked, bytesTotal].map(parseNumber);
+  return { checked, total, percentage: verification.hasFindings ? 100 : Math.floor((100 * checked) / Math.max(total, 1)) };
+}
+
+// Returns the job's percentage, its headline figure, and the byte count for the job list.
+export function summarizeProgress(job) {
+  if (job.spec.verification) {
+    const { checked, total, percentage } = computeCheckedProgress(job);
+    const figure = ["Checked", `${percentage}%`, `${formatBytes(checked)} of ${formatBytes(total)} checked`];
+    return { percentage, figure, volume: `${formatBytes(checked)} checked` };
+  }
+  const ranking = rankDestinations(job);
+  if (job.spec.dryRun) {
+    const needed = formatBytes(Math.max(...ranking.map((progress) => progress.needed)));
+    return { figure: ["To copy", needed, "to the destination that lacks most"], volume: `${needed} to copy` };
+  }
+  const { percentage, copied } = ranking[0];
+  return { percentage, copied, figure: ["Delivered", `${percentage}%`, describeBytes(ranking[0])], volume: `${formatBytes(copied)} copied` };
 }
 
 // Describes the slowest destination, if another one is further along or does not wait for it.
 export function describeLaggingDestination(job) {
+  if (job.spec.dryRun) return "";
   const ranking = rankDestinations(job);
   const highest = Math.max(...ranking.map(({ percentage }) => percentage));
   const lagging = ranking.filter(({ destination, needed, percentage }) =>
@@ -65,14 +88,21 @@ function describeBytes({ needed, copied, unchanged }) {
 export function describeOutcomes({ counts, omissions }) {
   counts ??= { deferred: omissions?.objectsDeferred, removedAtSource: omissions?.objectsRemovedAtSource };
   const describeStatus = (status) => status.replace(/[A-Z]/g, (letter) => ` ${letter.toLowerCase()}`);
+  const undeletedCount = parseNumber(counts.excluded) - parseNumber(counts.keptExcluded);
   return [
     ...[...LISTED_STATUSES, ...REMOVED_STATUSES].filter((status) => counts[status])
       .map((status) => `${formatCount(counts[status])} ${describeStatus(status)}`),
     ...Object.keys(counts.kept ?? {}).sort().map((reason) => `${formatCount(counts.kept[reason])} kept: ${reason}`),
-  ].join(" · ");
+    undeletedCount && `${formatCount(undeletedCount)} excluded, to delete`,
+    counts.keptExcluded && `${formatCount(counts.keptExcluded)} excluded but kept`,
+  ].filter(Boolean).join(" · ");
 }
 
 export function describeDestination(job, progress) {
+  if (job.spec.dryRun) {
+    const { needed, unchanged } = computeProgress(job, progress);
+    return `${formatBytes(needed)} to copy, ${formatBytes(unchanged)} unchanged`;
+  }
   return [
     describeBytes(computeProgress(job, progress)),
     `${formatCount(progress.objectsVerified)} objects verified`,
@@ -82,32 +112,55 @@ export function describeDestination(job, progress) {
   ].filter(Boolean).join(" · ");
 }
 
+// Returns the detail of the object count.
+function describeExceptions(job) {
+  if (job.spec.verification) {
+    if (!job.verification?.hasFindings) return "no result yet";
+    return formatState(job) === "done" ? "no problem found" : "not complete and intact";
+  }
+  const deferredCount = Math.max(0, ...(job.destinations ?? []).map(({ omissions }) => parseNumber(omissions?.objectsDeferred)));
+  const [deletedCount, keptCount] = ["deleted", "keptExcluded"].map((field) => sumCounts(job, field));
+  return [
+    `${formatCount(job.objectsFailed)} ${job.spec.dryRun ? "would fail" : "failed"}`,
+    deferredCount && `${formatCount(deferredCount)} deferred`,
+    deletedCount && `${formatCount(deletedCount)} deleted`,
+    keptCount && `${formatCount(keptCount)} kept`,
+  ].filter(Boolean).join(", ");
+}
+
+// Returns the rate of a copy, or the quote of a dry run.
+function buildRateFigure(job, copied) {
+  const { diagnosis, plan, admittedPlan } = job;
+  if (job.spec.verification) return undefined;
+  if (job.spec.dryRun) {
+    return admittedPlan && [
+      "Quote",
+      formatMoney(admittedPlan.costNanodollars),
+      `${formatDuration(admittedPlan.durationSeconds)} at ${formatRate(admittedPlan.throughputGbps)}, plus another listing`,
+    ];
+  }
+  return diagnosis
+    ? ["Throughput", formatRate(diagnosis.throughputGbps), plan ? `planned ${formatRate(plan.throughputGbps)}` : "no plan"]
+    : ["Average rate", copied ? formatRate((copied * 8e-9) / parseNumber(job.elapsedSeconds)) : "–", "from submit to stop"];
+}
+
 // Returns a [label, value, detail] for each figure.
 export function listFigures({ job, nodes }) {
   const { diagnosis } = job;
-  const progress = findSlowestProgress(job);
+  const { figure, copied } = summarizeProgress(job);
   const elapsedSeconds = parseNumber(job.elapsedSeconds);
   const formatEnd = (remainingSeconds) => formatTime(Date.parse(job.submitTime) + 1000 * (elapsedSeconds + remainingSeconds));
   const capText = job.maxCostNanodollars ? `of a ${formatMoney(job.maxCostNanodollars)} cap` : "";
   const gatewayCount = nodes.filter((node) => node.role === "gateway").length;
-  const deferredCount = Math.max(0, ...(job.destinations ?? []).map(({ omissions }) => parseNumber(omissions?.objectsDeferred)));
-  const deletedCount = Math.max(0, ...(job.destinations ?? []).map(({ counts }) => parseNumber(counts?.deleted)));
-  const exceptions = [
-    `${formatCount(job.objectsFailed)} failed`,
-    deferredCount && `${formatCount(deferredCount)} deferred`,
-    deletedCount && `${formatCount(deletedCount)} deleted`,
-  ];
   return [
-    ["Delivered", `${progress.percentage}%`, describeBytes(progress)],
-    diagnosis
-      ? ["Throughput", formatRate(diagnosis.throughputGbps), job.plan ? `planned ${formatRate(job.plan.throughputGbps)}` : "no plan"]
-      : ["Average rate", progress.copied ? formatRate((progress.copied * 8e-9) / elapsedSeconds) : "–", "from submit to stop"],
+    figure,
+    buildRateFigure(job, copied),
     ["Spent", formatMoney(job.spentNanodollars), capText],
     diagnosis?.expectedCostNanodollars && ["Expected cost", formatMoney(diagnosis.expectedCostNanodollars), capText],
     diagnosis?.remainingSeconds >= 0 &&
       ["Expected end", `in ${formatDuration(diagnosis.remainingSeconds)}`, formatEnd(diagnosis.remainingSeconds)],
     ["Elapsed", formatDuration(elapsedSeconds), diagnosis ? "" : `until ${formatEnd(0)}`],
-    ["Objects", formatCount(job.objectsTotal), exceptions.filter(Boolean).join(", ")],
+    ["Objects", formatCount(job.objectsTotal), describeExceptions(job)],
     ["Gateways", formatCount(gatewayCount), `${formatBytes(job.bytesResent)} resent`],
   ].filter(Boolean);
 }

@@ -1,7 +1,7 @@
 // The job list, with its search, filters and paging.
 import { createCaption, createElement, setContent } from "./dom.js";
-import { findSlowestProgress } from "./figures.js";
-import { escapeText, formatBytes, formatDuration, formatLocation, formatMoney } from "./format.js";
+import { summarizeProgress } from "./figures.js";
+import { escapeText, formatDuration, formatLocation, formatMoney } from "./format.js";
 import { createProgressBar, createStateBadge, createTitleRow, describeSubmission } from "./widgets.js";
 
 const PAGE_SIZE = 25;
@@ -44,8 +44,8 @@ export function watchJobFilter(onChange) {
 }
 
 function createJobLink(job, selectedId) {
-  const progress = findSlowestProgress(job);
-  const totals = [`${formatBytes(progress.copied)} copied`, formatMoney(job.spentNanodollars), formatDuration(job.elapsedSeconds)];
+  const progress = summarizeProgress(job);
+  const totals = [progress.volume, formatMoney(job.spentNanodollars), formatDuration(job.elapsedSeconds)];
   const { source, destinations = [] } = job.spec;
   const destinationTexts = destinations.length > MAX_LISTED_DESTINATIONS
     ? [`${destinations.length} destinations`]

@@ -2,7 +2,7 @@
 import { createBillTable } from "./bill.js";
 import { drawSpendChart, drawThroughputChart } from "./chart.js";
 import { createCaption, createElement, createTable, setContent } from "./dom.js";
-import { computeProgress, describeDestination, describeLaggingDestination, describeOutcomes, listFigures } from "./figures.js";
+import { computeProgress, describeDestination, describeLaggingDestination, describeOutcomes, listFigures, sumCounts } from "./figures.js";
 import {
   escapeText, formatCount, formatDuration, formatKey, formatLocation, formatRate, formatState, formatTime, parseNumber,
 } from "./format.js";
@@ -87,12 +87,24 @@ function renderEvents({ job }) {
   setContent("events", createTable(["Time", "Event", "Detail"], rows));
 }
 
+function createOmissionCaption(job, omittedCount) {
+  return createCaption(omittedCount > 0 ? `${formatCount(omittedCount)} more; 'hopcopy job report ${job.id}' lists all` : "");
+}
+
 function renderFailures({ job }) {
   const rows = (job.failures ?? []).map(({ key, cause }) => [createElement("code", {}, formatKey(key)), escapeText(cause)]);
   const omittedCount = parseNumber(job.objectsFailed) - rows.length;
   document.getElementById("failure-section").hidden = rows.length === 0;
-  setContent("failures", createTable(["Key", "Cause"], rows),
-    createCaption(omittedCount > 0 ? `${formatCount(omittedCount)} more; 'hopcopy job report ${job.id}' lists all` : ""));
+  setContent("failures", createTable(["Key", "Cause"], rows), createOmissionCaption(job, omittedCount));
+}
+
+function renderKeptCopies({ job }) {
+  const rows = (job.destinations ?? []).flatMap(({ partner, region, counts }) => (counts?.keptExcludedKeys ?? [])
+    .map(({ key, cause }) => [escapeText(partner || region), createElement("code", {}, formatKey(key)), escapeText(cause)]));
+  const keptCount = sumCounts(job, "keptExcluded");
+  const omittedCount = keptCount - rows.length;
+  document.getElementById("kept-section").hidden = keptCount === 0;
+  setContent("kept", createTable(["Destination", "Key", "Cause"], rows), createOmissionCaption(job, omittedCount));
 }
 
 export function renderOverview(overview) {
@@ -106,7 +118,9 @@ export function renderOverview(overview) {
     return;
   }
   setContent("graph", drawRouteGraph(overview));
-  for (const render of [renderHeading, renderFigures, renderCharts, renderDestinations, renderLinks, renderEvents, renderFailures]) {
+  for (const render of [
+    renderHeading, renderFigures, renderKeptCopies, renderCharts, renderDestinations, renderLinks, renderEvents, renderFailures,
+  ]) {
     render(overview);
   }
 }
