@@ -747,6 +747,8 @@ type JobRecord struct {
 	FirstListingCost int64 `protobuf:"varint,50,opt,name=first_listing_cost,json=firstListingCost,proto3" json:"first_listing_cost,omitempty"`
 	// The rate of the job's listing, or zero if it has not been measured.
 	ListedKeysPerSecond float64 `protobuf:"fixed64,51,opt,name=listed_keys_per_second,json=listedKeysPerSecond,proto3" json:"listed_keys_per_second,omitempty"`
+	// The highest Report.store_latency_millis of the job's gateways when one last changed. It outlasts them.
+	StoreLatencyMillis uint32 `protobuf:"varint,623,opt,name=store_latency_millis,json=storeLatencyMillis,proto3" json:"store_latency_millis,omitempty"`
 	// The last pass in which another program deleted verified objects, or zero.
 	ObjectLossPass uint32 `protobuf:"varint,70,opt,name=object_loss_pass,json=objectLossPass,proto3" json:"object_loss_pass,omitempty"`
 	// A segment task has reported a differing_key, or the cap would not cover one. The listings then compare all copies.
@@ -1027,6 +1029,13 @@ func (x *JobRecord) GetFirstListingCost() int64 {
 func (x *JobRecord) GetListedKeysPerSecond() float64 {
 	if x != nil {
 		return x.ListedKeysPerSecond
+	}
+	return 0
+}
+
+func (x *JobRecord) GetStoreLatencyMillis() uint32 {
+	if x != nil {
+		return x.StoreLatencyMillis
 	}
 	return 0
 }
@@ -3253,7 +3262,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x0fFinishedDetails\x12\x1a\n" +
 	"\bstatuses\x18\x01 \x01(\fR\bstatuses\"?\n" +
 	"\fFinishedJobs\x12/\n" +
-	"\arecords\x18\x01 \x03(\v2\x15.hopcopy.v1.JobRecordR\arecords\"\xd1\x11\n" +
+	"\arecords\x18\x01 \x03(\v2\x15.hopcopy.v1.JobRecordR\arecords\"\x84\x12\n" +
 	"\tJobRecord\x12!\n" +
 	"\x03job\x18\x01 \x01(\v2\x0f.hopcopy.v1.JobR\x03job\x12*\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x14.hopcopy.v1.JobPhaseR\x05phase\x12.\n" +
@@ -3292,7 +3301,8 @@ const file_wire_state_proto_rawDesc = "" +
 	"\ahistory\x18\x16 \x03(\v2\x19.hopcopy.v1.HistorySampleR\ahistory\x12#\n" +
 	"\runlisted_cost\x18\x17 \x01(\x03R\funlistedCost\x12,\n" +
 	"\x12first_listing_cost\x182 \x01(\x03R\x10firstListingCost\x123\n" +
-	"\x16listed_keys_per_second\x183 \x01(\x01R\x13listedKeysPerSecond\x12(\n" +
+	"\x16listed_keys_per_second\x183 \x01(\x01R\x13listedKeysPerSecond\x121\n" +
+	"\x14store_latency_millis\x18\xef\x04 \x01(\rR\x12storeLatencyMillis\x12(\n" +
 	"\x10object_loss_pass\x18F \x01(\rR\x0eobjectLossPass\x120\n" +
 	"\x14has_differing_copies\x18[ \x01(\bR\x12hasDifferingCopies\x126\n" +
 	"\n" +

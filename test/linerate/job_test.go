@@ -200,6 +200,10 @@ func (r *jobRun) buildProfile() *profile.Profile {
 
 // runJob does what cp does on a running cluster.
 func (r *jobRun) runJob(ctx context.Context) *hopcopyv1.Job {
+	return submitAndWait(ctx, r.t, r.startCluster(ctx), r.buildSpec())
+}
+
+func (r *jobRun) startCluster(ctx context.Context) *cluster.Cluster {
 	network := r.buildProfile()
 	started, err := cluster.Start(ctx, cluster.Config{
 		Profile: network, Buckets: r.buckets, WorkStoreURL: "s3://work/cluster", Logger: slog.New(slog.DiscardHandler),
@@ -212,6 +216,10 @@ func (r *jobRun) runJob(ctx context.Context) *hopcopyv1.Job {
 	require.NoError(r.t, err)
 	r.startTime = time.Now().Add(time.Minute)
 	time.Sleep(time.Minute) // The coordinator opens its work store.
+	return started
+}
+
+func (r *jobRun) buildSpec() *hopcopyv1.JobSpec {
 	spec := &hopcopyv1.JobSpec{
 		Source:             &hopcopyv1.Location{Region: sourceRegion, Url: "s3://source/data"},
 		Destinations:       []*hopcopyv1.Location{{Region: destinationRegion, Url: "s3://destination/data"}},
@@ -220,7 +228,7 @@ func (r *jobRun) runJob(ctx context.Context) *hopcopyv1.Job {
 	if r.isForDirectory {
 		spec.Selection = &hopcopyv1.Selection{Directories: []string{"run/"}}
 	}
-	return submitAndWait(ctx, r.t, started, spec)
+	return spec
 }
 
 // submitAndWait fails t unless the job ends as done.
@@ -234,12 +242,19 @@ func submitAndWait(
 	require.NoError(t, err)
 	job, err := cluster.CallJobAPI(ctx, started, (*coordinator.Coordinator).SubmitJob,
 		&hopcopyv1.SubmitJobRequest{Spec: spec, RequestId: fmt.Sprint(rand.Uint64())})
+	require.NoError(t, err)
+	job = waitForStop(ctx, t, started, job)
+	require.Equal(t, hopcopyv1.JobState_JOB_STATE_DONE, job.GetState(), job.GetReason())
+	return job
+}
+
+func waitForStop(ctx context.Context, t *testing.T, started *cluster.Cluster, job *hopcopyv1.Job) *hopcopyv1.Job {
+	var err error
 	for err == nil && job.GetState().IsActive() {
 		job, err = cluster.CallJobAPI(ctx, started, (*coordinator.Coordinator).GetJob,
 			&hopcopyv1.GetJobRequest{Id: job.GetId(), WaitSeconds: 1})
 	}
 	require.NoError(t, err)
-	require.Equal(t, hopcopyv1.JobState_JOB_STATE_DONE, job.GetState(), job.GetReason())
 	return job
 }
 

@@ -131,7 +131,7 @@ func printDeliveryDetails(output io.Writer, job *hopcopyv1.Job, destinationIndex
 			FormatObjectCount(counts.GetAdopted()))
 	}
 	if job.GetDestinations()[destinationIndex].GetHasInexactCounts() {
-		fmt.Fprintf(output, "  Counts	may omit interrupted work; 'hopcopy job report %s' is exact\n", job.GetId())
+		fmt.Fprintf(output, "  Counts	may omit interrupted work; 'hopcopy job report %s' lists each key\n", job.GetId())
 	}
 }
 

@@ -93,7 +93,7 @@ type job struct {
 	restoreDays int
 	// isPricingRefusal is set once a first admission with uncompared copies has found no plan in this term.
 	isPricingRefusal bool
-	// cleanupCost caches getCleanupCost, which each check of the monthly budget calls for every job.
+	// cleanupCost caches the fixed part of getCleanupCost, which each check of the monthly budget calls for every job.
 	cleanupCost units.Money
 }
 
@@ -157,7 +157,11 @@ func (j *job) getCleanupCost() units.Money {
 		recordCost := j.cluster.requestPricer.PriceLimitRecord(j.getSpec()).Cost
 		j.cleanupCost = j.pricing.ComputeCleanupCost(j.getSpec()) + closingLimitRecordCount*recordCost
 	}
-	return j.cleanupCost
+	return j.cleanupCost + j.describeDeletions().ComputeCleanupCost(j.pricing, j.getSpec())
+}
+
+func (j *job) describeDeletions() funding.Deletions {
+	return funding.DescribeDeletions(j.record, j.progress.GetPass())
 }
 
 func (j *job) isInFirstListing() bool { return j.record.Phase == phaseList && !j.record.IsAdmitted }

@@ -129,6 +129,7 @@ func assessBudget(j *job) *funding.Budget {
 		IsAwaitingVMs: j.needsGateways() && len(j.fleet.Gateways()) == 0 && (lacksEndpointHost(j) || isQueued(j) ||
 			j.outages.IsDormant()),
 		TimeSinceProgress: j.cluster.clock.Since(j.dispatcher.LastProgress),
+		Deletions:         j.describeDeletions(),
 	}
 	projection.HasUnreleasedClaims = !j.record.IsAdmitted && !j.getSpec().DryRun && j.record.Phase != phaseFinish &&
 		(j.isWorking() || j.record.Phase == phaseDrain)
@@ -162,6 +163,7 @@ func buildRestartCostModel(j *job) funding.RestartCostModel {
 		Settled:           j.ledger.Settled(),
 		UnpaidCost:        j.checkpoint.EstimateUnpaidCost(),
 		ListedObjectCount: countListedObjects(j),
+		Deletions:         j.describeDeletions(),
 	}
 }
 

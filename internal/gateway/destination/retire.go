@@ -15,12 +15,13 @@ import (
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/store/bucketusage"
 	"github.com/hopcopy/hopcopy/internal/store/storeurl"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
 // retireConcurrency is the number of objects of one segment that are checked or deleted at a time.
-const retireConcurrency = 64
+const retireConcurrency = bucketusage.DeletionConcurrency
 
 // retireReceipts gives the keys of a segment with RoleAbsent their next state.
 func (d *Destination) retireReceipts(ctx context.Context, target store.Store, pass *wire.Pass,

@@ -42,6 +42,9 @@ func EstimatePutUsage(objectCount, batchCount int64) store.Usage {
 	}
 }
 
+// DeletionConcurrency is the number of copies of one segment that a destination deletes at a time.
+const DeletionConcurrency = 64
+
 // StagedGroupSize is the maximum number of staged writes that share a record.
 const StagedGroupSize = 64
 

@@ -171,6 +171,9 @@ func (d *Dispatcher) ApplyCounters(g *fleet.Gateway, previous *wire.Report) {
 	d.progress.TranscodedBytes += current.TranscodedBytes - previous.TranscodedBytes
 	d.progress.ResentBytes += current.ResentBytes - previous.ResentBytes
 	d.progress.ResentCost += current.ResentCost - previous.ResentCost
+	if current.StoreLatencyMillis != previous.StoreLatencyMillis {
+		d.record.StoreLatencyMillis = uint32(d.fleet.FindMaxStoreLatency().Milliseconds()) // The next phase stores it.
+	}
 	// Requests in flight count until they fail, so only a new maximum shows a request that is no retry.
 	if count := current.RequestCount - current.FailedRequestCount; count > g.MaxUnfailedRequestCount &&
 		d.record.Job.GetSpec().IsDestinationRegion(g.Region) {

@@ -54,6 +54,7 @@ type Projection struct {
 	// SpendRates holds the planned egress spend of one gateway in each region.
 	SpendRates map[string]units.SpendRate
 	ChunkBytes units.Bytes
+	Deletions  Deletions
 }
 
 // Budget is a job's financial position during one round of decisions.
@@ -118,8 +119,10 @@ func Assess(projection Projection, pricing *RentalPricing, checkpoint *Checkpoin
 	}
 	if b.IsAdmitted && b.Stage != Finishing && len(gateways.Gateways()) > 0 {
 		// A starved job pays for its VMs until it has paused.
-		cleanupCost := max(pricing.ComputeCleanupCost(b.Spec)+b.VMRate.ComputeCost(2*StarvationTimeout)-b.refundableCost, 0)
-		if b.ComputeUnspent()-b.PlannedCost > b.computeRefundableCost(replan.MinLeaseMargin) {
+		cleanupCost := pricing.ComputeCleanupCost(b.Spec) + b.Deletions.ComputeCleanupCost(pricing, b.Spec)
+		cleanupCost = max(cleanupCost+b.VMRate.ComputeCost(2*StarvationTimeout)-b.refundableCost, 0)
+		remainingCost := b.PlannedCost + b.Deletions.computeVMCost(pricing, b.Spec)
+		if b.ComputeUnspent()-remainingCost > b.computeRefundableCost(replan.MinLeaseMargin) {
 			cleanupCost = min(cleanupCost, b.PlanSlack/2) // A job that can finish does not pause to save for a cancel.
 		}
 		b.reserve += cleanupCost

@@ -54,6 +54,7 @@ type RestartCostModel struct {
 	Price             units.USDPerGB
 	Settled           units.Money
 	ListedObjectCount int64
+	Deletions         Deletions
 	// UnpaidCost is for the requests that Settled lacks, because the cap did not cover them.
 	UnpaidCost units.Money
 	// CoordinatorCost is the part of the first listing's spend that another one does not repeat.
@@ -108,10 +109,12 @@ func (r RestartCostModel) EstimateCheckTime() time.Duration {
 	return r.DescribeFinalCheck().EstimateCheckTime()
 }
 
-// EstimateFinishCost returns the cost of ending a pass at all destinations, which no demand includes.
+// EstimateFinishCost returns the cost of ending a pass at all destinations, and the VM time of its deletions.
+// No demand includes them.
 func (r RestartCostModel) EstimateFinishCost() units.Money {
 	spec := r.Record.Job.Spec
-	cost := r.DescribeFinalCheck().EstimateFinishCost()
+	cost := r.DescribeFinalCheck().EstimateFinishCost() +
+		r.Deletions.computeVMCost(r.Pricing, spec) + r.Deletions.ComputeCleanupCost(r.Pricing, spec)
 	// A gateway reserves the price of a full page before each listing request to a bucket outside its region.
 	for _, location := range spec.ListLocations() {
 		cost += units.Money(location.GetInternetAccess().ComputeSurcharge(0, 0, int64(bucketusage.MaxAzurePageBytes)))
