@@ -122,8 +122,10 @@ type ListInventoryResponse struct {
 	HidesKeys bool `protobuf:"varint,22,opt,name=hides_keys,json=hidesKeys,proto3" json:"hides_keys,omitempty"`
 	// With deliver_once: a root above or below the destination may have the receipt of a key that has no object.
 	HasOtherRoots bool `protobuf:"varint,630,opt,name=has_other_roots,json=hasOtherRoots,proto3" json:"has_other_roots,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The subdirectories with another job's records that this gateway has met so far.
+	NestedRootCount int64 `protobuf:"varint,625,opt,name=nested_root_count,json=nestedRootCount,proto3" json:"nested_root_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListInventoryResponse) Reset() {
@@ -231,6 +233,13 @@ func (x *ListInventoryResponse) GetHasOtherRoots() bool {
 		return x.HasOtherRoots
 	}
 	return false
+}
+
+func (x *ListInventoryResponse) GetNestedRootCount() int64 {
+	if x != nil {
+		return x.NestedRootCount
+	}
+	return 0
 }
 
 // A ListRemovedRequest asks for the selected objects in (start_after, last_key] that jobs delivered from the job's
@@ -1055,7 +1064,7 @@ const file_wire_compare_proto_rawDesc = "" +
 	"startAfter\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04salt\x18\x03 \x01(\x06R\x04salt\x12\x19\n" +
-	"\blast_key\x18\x04 \x01(\fR\alastKey\"\xe5\x04\n" +
+	"\blast_key\x18\x04 \x01(\fR\alastKey\"\x92\x05\n" +
 	"\x15ListInventoryResponse\x12\"\n" +
 	"\ffingerprints\x18\x01 \x01(\fR\ffingerprints\x12\x19\n" +
 	"\blast_key\x18\x02 \x01(\fR\alastKey\x12.\n" +
@@ -1068,7 +1077,8 @@ const file_wire_compare_proto_rawDesc = "" +
 	"\x12delegated_prefixes\x18\x15 \x03(\fR\x11delegatedPrefixes\x12\x1d\n" +
 	"\n" +
 	"hides_keys\x18\x16 \x01(\bR\thidesKeys\x12'\n" +
-	"\x0fhas_other_roots\x18\xf6\x04 \x01(\bR\rhasOtherRoots\x1aA\n" +
+	"\x0fhas_other_roots\x18\xf6\x04 \x01(\bR\rhasOtherRoots\x12+\n" +
+	"\x11nested_root_count\x18\xf1\x04 \x01(\x03R\x0fnestedRootCount\x1aA\n" +
 	"\x13DirectoryModesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xe2\x01\n" +

@@ -3468,7 +3468,9 @@ type Report struct {
 	FailedRequestCount int64 `protobuf:"varint,740,opt,name=failed_request_count,json=failedRequestCount,proto3" json:"failed_request_count,omitempty"`
 	// The duration of the fastest request to a destination bucket, or zero if that was negligible. Not cumulative.
 	StoreLatencyMillis uint32 `protobuf:"varint,741,opt,name=store_latency_millis,json=storeLatencyMillis,proto3" json:"store_latency_millis,omitempty"`
-	BufferedBytes      int64  `protobuf:"varint,10,opt,name=buffered_bytes,json=bufferedBytes,proto3" json:"buffered_bytes,omitempty"`
+	// By destination: the highest ListInventoryResponse.nested_root_count that a source gateway has received.
+	NestedRootCounts []int64 `protobuf:"varint,625,rep,packed,name=nested_root_counts,json=nestedRootCounts,proto3" json:"nested_root_counts,omitempty"`
+	BufferedBytes    int64   `protobuf:"varint,10,opt,name=buffered_bytes,json=bufferedBytes,proto3" json:"buffered_bytes,omitempty"`
 	// A source gateway asks for segments until the payload_bytes, or the count, of all
 	// segment tasks that it has ever been given reaches one of these limits.
 	SegmentBytesLimit int64         `protobuf:"varint,11,opt,name=segment_bytes_limit,json=segmentBytesLimit,proto3" json:"segment_bytes_limit,omitempty"`
@@ -3631,6 +3633,13 @@ func (x *Report) GetStoreLatencyMillis() uint32 {
 		return x.StoreLatencyMillis
 	}
 	return 0
+}
+
+func (x *Report) GetNestedRootCounts() []int64 {
+	if x != nil {
+		return x.NestedRootCounts
+	}
+	return nil
 }
 
 func (x *Report) GetBufferedBytes() int64 {
@@ -4516,7 +4525,7 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x12is_marker_withheld\x18\xf6\x04 \x01(\bR\x10isMarkerWithheld\x12,\n" +
 	"\x11recounted_objects\x18\xf3\x02 \x01(\x03R\x10recountedObjects\x12-\n" +
 	"\x04scan\x18\x90\x03 \x01(\v2\x18.hopcopy.v1.ScanProgressR\x04scan\x121\n" +
-	"\x06verify\x18\x91\x03 \x01(\v2\x18.hopcopy.v1.VerifyResultR\x06verifyJ\x04\b]\x10^\"\xad\r\n" +
+	"\x06verify\x18\x91\x03 \x01(\v2\x18.hopcopy.v1.VerifyResultR\x06verifyJ\x04\b]\x10^\"\xdc\r\n" +
 	"\x06Report\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x05R\x03pid\x12'\n" +
@@ -4528,7 +4537,8 @@ const file_wire_control_proto_rawDesc = "" +
 	"\rrequest_count\x18\b \x01(\x03R\frequestCount\x12#\n" +
 	"\rrequest_spent\x18\t \x01(\x03R\frequestSpent\x121\n" +
 	"\x14failed_request_count\x18\xe4\x05 \x01(\x03R\x12failedRequestCount\x121\n" +
-	"\x14store_latency_millis\x18\xe5\x05 \x01(\rR\x12storeLatencyMillis\x12%\n" +
+	"\x14store_latency_millis\x18\xe5\x05 \x01(\rR\x12storeLatencyMillis\x12-\n" +
+	"\x12nested_root_counts\x18\xf1\x04 \x03(\x03R\x10nestedRootCounts\x12%\n" +
 	"\x0ebuffered_bytes\x18\n" +
 	" \x01(\x03R\rbufferedBytes\x12.\n" +
 	"\x13segment_bytes_limit\x18\v \x01(\x03R\x11segmentBytesLimit\x12.\n" +

@@ -749,6 +749,8 @@ type JobRecord struct {
 	ListedKeysPerSecond float64 `protobuf:"fixed64,51,opt,name=listed_keys_per_second,json=listedKeysPerSecond,proto3" json:"listed_keys_per_second,omitempty"`
 	// The highest Report.store_latency_millis of the job's gateways when one last changed. It outlasts them.
 	StoreLatencyMillis uint32 `protobuf:"varint,623,opt,name=store_latency_millis,json=storeLatencyMillis,proto3" json:"store_latency_millis,omitempty"`
+	// By destination index: the highest of Report.nested_root_counts, unless it is zero.
+	NestedRootCounts map[uint32]int64 `protobuf:"bytes,625,rep,name=nested_root_counts,json=nestedRootCounts,proto3" json:"nested_root_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The last pass in which another program deleted verified objects, or zero.
 	ObjectLossPass uint32 `protobuf:"varint,70,opt,name=object_loss_pass,json=objectLossPass,proto3" json:"object_loss_pass,omitempty"`
 	// A segment task has reported a differing_key, or the cap would not cover one. The listings then compare all copies.
@@ -1038,6 +1040,13 @@ func (x *JobRecord) GetStoreLatencyMillis() uint32 {
 		return x.StoreLatencyMillis
 	}
 	return 0
+}
+
+func (x *JobRecord) GetNestedRootCounts() map[uint32]int64 {
+	if x != nil {
+		return x.NestedRootCounts
+	}
+	return nil
 }
 
 func (x *JobRecord) GetObjectLossPass() uint32 {
@@ -3262,7 +3271,7 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x0fFinishedDetails\x12\x1a\n" +
 	"\bstatuses\x18\x01 \x01(\fR\bstatuses\"?\n" +
 	"\fFinishedJobs\x12/\n" +
-	"\arecords\x18\x01 \x03(\v2\x15.hopcopy.v1.JobRecordR\arecords\"\x84\x12\n" +
+	"\arecords\x18\x01 \x03(\v2\x15.hopcopy.v1.JobRecordR\arecords\"\xa5\x13\n" +
 	"\tJobRecord\x12!\n" +
 	"\x03job\x18\x01 \x01(\v2\x0f.hopcopy.v1.JobR\x03job\x12*\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x14.hopcopy.v1.JobPhaseR\x05phase\x12.\n" +
@@ -3302,7 +3311,8 @@ const file_wire_state_proto_rawDesc = "" +
 	"\runlisted_cost\x18\x17 \x01(\x03R\funlistedCost\x12,\n" +
 	"\x12first_listing_cost\x182 \x01(\x03R\x10firstListingCost\x123\n" +
 	"\x16listed_keys_per_second\x183 \x01(\x01R\x13listedKeysPerSecond\x121\n" +
-	"\x14store_latency_millis\x18\xef\x04 \x01(\rR\x12storeLatencyMillis\x12(\n" +
+	"\x14store_latency_millis\x18\xef\x04 \x01(\rR\x12storeLatencyMillis\x12Z\n" +
+	"\x12nested_root_counts\x18\xf1\x04 \x03(\v2+.hopcopy.v1.JobRecord.NestedRootCountsEntryR\x10nestedRootCounts\x12(\n" +
 	"\x10object_loss_pass\x18F \x01(\rR\x0eobjectLossPass\x120\n" +
 	"\x14has_differing_copies\x18[ \x01(\bR\x12hasDifferingCopies\x126\n" +
 	"\n" +
@@ -3323,7 +3333,10 @@ const file_wire_state_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1aB\n" +
 	"\x14StoreIdentitiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b\x12\x10\x13J\x04\b\x13\x10\x14J\x04\b\x15\x10\x16\"\x82\x01\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1aC\n" +
+	"\x15NestedRootCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x12\x10\x13J\x04\b\x13\x10\x14J\x04\b\x15\x10\x16\"\x82\x01\n" +
 	"\n" +
 	"LostWriter\x12\x1d\n" +
 	"\n" +
@@ -3600,7 +3613,7 @@ func file_wire_state_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_state_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_wire_state_proto_goTypes = []any{
 	(JobPhase)(0),             // 0: hopcopy.v1.JobPhase
 	(StopCause)(0),            // 1: hopcopy.v1.StopCause
@@ -3633,34 +3646,35 @@ var file_wire_state_proto_goTypes = []any{
 	nil,                       // 28: hopcopy.v1.FinishedBatch.MonthlySpendEntry
 	nil,                       // 29: hopcopy.v1.JobRecord.RequestSpecHashesEntry
 	nil,                       // 30: hopcopy.v1.JobRecord.StoreIdentitiesEntry
-	nil,                       // 31: hopcopy.v1.ControlRecord.TargetVmsEntry
-	nil,                       // 32: hopcopy.v1.TierUsage.PoolBytesEntry
-	nil,                       // 33: hopcopy.v1.TierUsage.LinkDiscountsEntry
-	nil,                       // 34: hopcopy.v1.TierUsage.PriorPoolBytesEntry
-	nil,                       // 35: hopcopy.v1.DestinationTotals.InterruptedCountsEntry
-	nil,                       // 36: hopcopy.v1.SpendLimitRecord.RequestSpecHashesEntry
-	(*v1.Job)(nil),            // 37: hopcopy.v1.Job
-	(v1.JobState)(0),          // 38: hopcopy.v1.JobState
-	(*Pass)(nil),              // 39: hopcopy.v1.Pass
-	(*Peer)(nil),              // 40: hopcopy.v1.Peer
-	(*v1.HistorySample)(nil),  // 41: hopcopy.v1.HistorySample
-	(*v1.Link)(nil),           // 42: hopcopy.v1.Link
-	(*ListCheckpoint)(nil),    // 43: hopcopy.v1.ListCheckpoint
-	(*ShardSet)(nil),          // 44: hopcopy.v1.ShardSet
-	(*Volume)(nil),            // 45: hopcopy.v1.Volume
-	(*v1.ArchiveVolume)(nil),  // 46: hopcopy.v1.ArchiveVolume
-	(*v1.ObjectFailure)(nil),  // 47: hopcopy.v1.ObjectFailure
-	(*VerifyScan)(nil),        // 48: hopcopy.v1.VerifyScan
-	(*v1.Omissions)(nil),      // 49: hopcopy.v1.Omissions
-	(*v1.ObjectCounts)(nil),   // 50: hopcopy.v1.ObjectCounts
-	(*v1.WrittenObjects)(nil), // 51: hopcopy.v1.WrittenObjects
-	(*FinishTask)(nil),        // 52: hopcopy.v1.FinishTask
-	(*Scan)(nil),              // 53: hopcopy.v1.Scan
-	(*Task)(nil),              // 54: hopcopy.v1.Task
-	(*Report)(nil),            // 55: hopcopy.v1.Report
-	(*Grant)(nil),             // 56: hopcopy.v1.Grant
-	(*Segment)(nil),           // 57: hopcopy.v1.Segment
-	(v1.WaitCause)(0),         // 58: hopcopy.v1.WaitCause
+	nil,                       // 31: hopcopy.v1.JobRecord.NestedRootCountsEntry
+	nil,                       // 32: hopcopy.v1.ControlRecord.TargetVmsEntry
+	nil,                       // 33: hopcopy.v1.TierUsage.PoolBytesEntry
+	nil,                       // 34: hopcopy.v1.TierUsage.LinkDiscountsEntry
+	nil,                       // 35: hopcopy.v1.TierUsage.PriorPoolBytesEntry
+	nil,                       // 36: hopcopy.v1.DestinationTotals.InterruptedCountsEntry
+	nil,                       // 37: hopcopy.v1.SpendLimitRecord.RequestSpecHashesEntry
+	(*v1.Job)(nil),            // 38: hopcopy.v1.Job
+	(v1.JobState)(0),          // 39: hopcopy.v1.JobState
+	(*Pass)(nil),              // 40: hopcopy.v1.Pass
+	(*Peer)(nil),              // 41: hopcopy.v1.Peer
+	(*v1.HistorySample)(nil),  // 42: hopcopy.v1.HistorySample
+	(*v1.Link)(nil),           // 43: hopcopy.v1.Link
+	(*ListCheckpoint)(nil),    // 44: hopcopy.v1.ListCheckpoint
+	(*ShardSet)(nil),          // 45: hopcopy.v1.ShardSet
+	(*Volume)(nil),            // 46: hopcopy.v1.Volume
+	(*v1.ArchiveVolume)(nil),  // 47: hopcopy.v1.ArchiveVolume
+	(*v1.ObjectFailure)(nil),  // 48: hopcopy.v1.ObjectFailure
+	(*VerifyScan)(nil),        // 49: hopcopy.v1.VerifyScan
+	(*v1.Omissions)(nil),      // 50: hopcopy.v1.Omissions
+	(*v1.ObjectCounts)(nil),   // 51: hopcopy.v1.ObjectCounts
+	(*v1.WrittenObjects)(nil), // 52: hopcopy.v1.WrittenObjects
+	(*FinishTask)(nil),        // 53: hopcopy.v1.FinishTask
+	(*Scan)(nil),              // 54: hopcopy.v1.Scan
+	(*Task)(nil),              // 55: hopcopy.v1.Task
+	(*Report)(nil),            // 56: hopcopy.v1.Report
+	(*Grant)(nil),             // 57: hopcopy.v1.Grant
+	(*Segment)(nil),           // 58: hopcopy.v1.Segment
+	(v1.WaitCause)(0),         // 59: hopcopy.v1.WaitCause
 }
 var file_wire_state_proto_depIdxs = []int32{
 	8,  // 0: hopcopy.v1.Record.job:type_name -> hopcopy.v1.JobRecord
@@ -3675,75 +3689,76 @@ var file_wire_state_proto_depIdxs = []int32{
 	28, // 9: hopcopy.v1.FinishedBatch.monthly_spend:type_name -> hopcopy.v1.FinishedBatch.MonthlySpendEntry
 	16, // 10: hopcopy.v1.FinishedBatch.tier_usages:type_name -> hopcopy.v1.TierUsage
 	8,  // 11: hopcopy.v1.FinishedJobs.records:type_name -> hopcopy.v1.JobRecord
-	37, // 12: hopcopy.v1.JobRecord.job:type_name -> hopcopy.v1.Job
+	38, // 12: hopcopy.v1.JobRecord.job:type_name -> hopcopy.v1.Job
 	0,  // 13: hopcopy.v1.JobRecord.phase:type_name -> hopcopy.v1.JobPhase
-	38, // 14: hopcopy.v1.JobRecord.outcome:type_name -> hopcopy.v1.JobState
+	39, // 14: hopcopy.v1.JobRecord.outcome:type_name -> hopcopy.v1.JobState
 	1,  // 15: hopcopy.v1.JobRecord.stop_cause:type_name -> hopcopy.v1.StopCause
 	29, // 16: hopcopy.v1.JobRecord.request_spec_hashes:type_name -> hopcopy.v1.JobRecord.RequestSpecHashesEntry
-	39, // 17: hopcopy.v1.JobRecord.pass:type_name -> hopcopy.v1.Pass
-	40, // 18: hopcopy.v1.JobRecord.fenced_gateways:type_name -> hopcopy.v1.Peer
+	40, // 17: hopcopy.v1.JobRecord.pass:type_name -> hopcopy.v1.Pass
+	41, // 18: hopcopy.v1.JobRecord.fenced_gateways:type_name -> hopcopy.v1.Peer
 	30, // 19: hopcopy.v1.JobRecord.store_identities:type_name -> hopcopy.v1.JobRecord.StoreIdentitiesEntry
-	41, // 20: hopcopy.v1.JobRecord.history:type_name -> hopcopy.v1.HistorySample
-	10, // 21: hopcopy.v1.JobRecord.separation:type_name -> hopcopy.v1.Separation
-	38, // 22: hopcopy.v1.JobRecord.state_before_stop:type_name -> hopcopy.v1.JobState
-	25, // 23: hopcopy.v1.JobRecord.wait:type_name -> hopcopy.v1.WaitRecord
-	9,  // 24: hopcopy.v1.JobRecord.lost_writers:type_name -> hopcopy.v1.LostWriter
-	14, // 25: hopcopy.v1.ControlRecord.links:type_name -> hopcopy.v1.LinkEstimate
-	12, // 26: hopcopy.v1.ControlRecord.slow_links:type_name -> hopcopy.v1.SlowLink
-	31, // 27: hopcopy.v1.ControlRecord.target_vms:type_name -> hopcopy.v1.ControlRecord.TargetVmsEntry
-	13, // 28: hopcopy.v1.ControlRecord.link_rates:type_name -> hopcopy.v1.LinkRate
-	42, // 29: hopcopy.v1.SlowLink.link:type_name -> hopcopy.v1.Link
-	42, // 30: hopcopy.v1.LinkRate.link:type_name -> hopcopy.v1.Link
-	42, // 31: hopcopy.v1.LinkEstimate.link:type_name -> hopcopy.v1.Link
-	17, // 32: hopcopy.v1.ProgressRecord.pass:type_name -> hopcopy.v1.PassProgress
-	16, // 33: hopcopy.v1.ProgressRecord.tier_usage:type_name -> hopcopy.v1.TierUsage
-	17, // 34: hopcopy.v1.ProgressRecord.previous_pass:type_name -> hopcopy.v1.PassProgress
-	32, // 35: hopcopy.v1.TierUsage.pool_bytes:type_name -> hopcopy.v1.TierUsage.PoolBytesEntry
-	33, // 36: hopcopy.v1.TierUsage.link_discounts:type_name -> hopcopy.v1.TierUsage.LinkDiscountsEntry
-	34, // 37: hopcopy.v1.TierUsage.prior_pool_bytes:type_name -> hopcopy.v1.TierUsage.PriorPoolBytesEntry
-	43, // 38: hopcopy.v1.PassProgress.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
-	44, // 39: hopcopy.v1.PassProgress.listing_shards:type_name -> hopcopy.v1.ShardSet
-	45, // 40: hopcopy.v1.PassProgress.listed:type_name -> hopcopy.v1.Volume
-	18, // 41: hopcopy.v1.PassProgress.destinations:type_name -> hopcopy.v1.DestinationTotals
-	46, // 42: hopcopy.v1.PassProgress.archives:type_name -> hopcopy.v1.ArchiveVolume
-	47, // 43: hopcopy.v1.PassProgress.failures:type_name -> hopcopy.v1.ObjectFailure
-	48, // 44: hopcopy.v1.PassProgress.verification:type_name -> hopcopy.v1.VerifyScan
-	45, // 45: hopcopy.v1.DestinationTotals.needed:type_name -> hopcopy.v1.Volume
-	45, // 46: hopcopy.v1.DestinationTotals.unchanged:type_name -> hopcopy.v1.Volume
-	45, // 47: hopcopy.v1.DestinationTotals.verified:type_name -> hopcopy.v1.Volume
-	49, // 48: hopcopy.v1.DestinationTotals.omissions:type_name -> hopcopy.v1.Omissions
-	45, // 49: hopcopy.v1.DestinationTotals.reused:type_name -> hopcopy.v1.Volume
-	50, // 50: hopcopy.v1.DestinationTotals.listed_counts:type_name -> hopcopy.v1.ObjectCounts
-	50, // 51: hopcopy.v1.DestinationTotals.counts:type_name -> hopcopy.v1.ObjectCounts
-	35, // 52: hopcopy.v1.DestinationTotals.interrupted_counts:type_name -> hopcopy.v1.DestinationTotals.InterruptedCountsEntry
-	51, // 53: hopcopy.v1.DestinationTotals.written:type_name -> hopcopy.v1.WrittenObjects
-	51, // 54: hopcopy.v1.DestinationTotals.earlier_written:type_name -> hopcopy.v1.WrittenObjects
-	19, // 55: hopcopy.v1.DestinationTotals.finish:type_name -> hopcopy.v1.FinishScan
-	52, // 56: hopcopy.v1.FinishScan.task:type_name -> hopcopy.v1.FinishTask
-	53, // 57: hopcopy.v1.FinishScan.scan:type_name -> hopcopy.v1.Scan
-	40, // 58: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
-	2,  // 59: hopcopy.v1.GatewayRecord.status:type_name -> hopcopy.v1.GatewayStatus
-	22, // 60: hopcopy.v1.GatewayRecord.account:type_name -> hopcopy.v1.Account
-	54, // 61: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
-	55, // 62: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
-	21, // 63: hopcopy.v1.GatewayRecord.ring_position:type_name -> hopcopy.v1.RingPosition
-	56, // 64: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
-	23, // 65: hopcopy.v1.Account.vm_billing:type_name -> hopcopy.v1.VMBilling
-	57, // 66: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
-	58, // 67: hopcopy.v1.WaitRecord.cause:type_name -> hopcopy.v1.WaitCause
-	3,  // 68: hopcopy.v1.WaitRecord.stage:type_name -> hopcopy.v1.WaitStage
-	37, // 69: hopcopy.v1.SpendLimitRecord.job:type_name -> hopcopy.v1.Job
-	38, // 70: hopcopy.v1.SpendLimitRecord.outcome:type_name -> hopcopy.v1.JobState
-	1,  // 71: hopcopy.v1.SpendLimitRecord.stop_cause:type_name -> hopcopy.v1.StopCause
-	36, // 72: hopcopy.v1.SpendLimitRecord.request_spec_hashes:type_name -> hopcopy.v1.SpendLimitRecord.RequestSpecHashesEntry
-	40, // 73: hopcopy.v1.SpendLimitRecord.destination_gateways:type_name -> hopcopy.v1.Peer
-	48, // 74: hopcopy.v1.SpendLimitRecord.verification:type_name -> hopcopy.v1.VerifyScan
-	50, // 75: hopcopy.v1.DestinationTotals.InterruptedCountsEntry.value:type_name -> hopcopy.v1.ObjectCounts
-	76, // [76:76] is the sub-list for method output_type
-	76, // [76:76] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	42, // 20: hopcopy.v1.JobRecord.history:type_name -> hopcopy.v1.HistorySample
+	31, // 21: hopcopy.v1.JobRecord.nested_root_counts:type_name -> hopcopy.v1.JobRecord.NestedRootCountsEntry
+	10, // 22: hopcopy.v1.JobRecord.separation:type_name -> hopcopy.v1.Separation
+	39, // 23: hopcopy.v1.JobRecord.state_before_stop:type_name -> hopcopy.v1.JobState
+	25, // 24: hopcopy.v1.JobRecord.wait:type_name -> hopcopy.v1.WaitRecord
+	9,  // 25: hopcopy.v1.JobRecord.lost_writers:type_name -> hopcopy.v1.LostWriter
+	14, // 26: hopcopy.v1.ControlRecord.links:type_name -> hopcopy.v1.LinkEstimate
+	12, // 27: hopcopy.v1.ControlRecord.slow_links:type_name -> hopcopy.v1.SlowLink
+	32, // 28: hopcopy.v1.ControlRecord.target_vms:type_name -> hopcopy.v1.ControlRecord.TargetVmsEntry
+	13, // 29: hopcopy.v1.ControlRecord.link_rates:type_name -> hopcopy.v1.LinkRate
+	43, // 30: hopcopy.v1.SlowLink.link:type_name -> hopcopy.v1.Link
+	43, // 31: hopcopy.v1.LinkRate.link:type_name -> hopcopy.v1.Link
+	43, // 32: hopcopy.v1.LinkEstimate.link:type_name -> hopcopy.v1.Link
+	17, // 33: hopcopy.v1.ProgressRecord.pass:type_name -> hopcopy.v1.PassProgress
+	16, // 34: hopcopy.v1.ProgressRecord.tier_usage:type_name -> hopcopy.v1.TierUsage
+	17, // 35: hopcopy.v1.ProgressRecord.previous_pass:type_name -> hopcopy.v1.PassProgress
+	33, // 36: hopcopy.v1.TierUsage.pool_bytes:type_name -> hopcopy.v1.TierUsage.PoolBytesEntry
+	34, // 37: hopcopy.v1.TierUsage.link_discounts:type_name -> hopcopy.v1.TierUsage.LinkDiscountsEntry
+	35, // 38: hopcopy.v1.TierUsage.prior_pool_bytes:type_name -> hopcopy.v1.TierUsage.PriorPoolBytesEntry
+	44, // 39: hopcopy.v1.PassProgress.checkpoint:type_name -> hopcopy.v1.ListCheckpoint
+	45, // 40: hopcopy.v1.PassProgress.listing_shards:type_name -> hopcopy.v1.ShardSet
+	46, // 41: hopcopy.v1.PassProgress.listed:type_name -> hopcopy.v1.Volume
+	18, // 42: hopcopy.v1.PassProgress.destinations:type_name -> hopcopy.v1.DestinationTotals
+	47, // 43: hopcopy.v1.PassProgress.archives:type_name -> hopcopy.v1.ArchiveVolume
+	48, // 44: hopcopy.v1.PassProgress.failures:type_name -> hopcopy.v1.ObjectFailure
+	49, // 45: hopcopy.v1.PassProgress.verification:type_name -> hopcopy.v1.VerifyScan
+	46, // 46: hopcopy.v1.DestinationTotals.needed:type_name -> hopcopy.v1.Volume
+	46, // 47: hopcopy.v1.DestinationTotals.unchanged:type_name -> hopcopy.v1.Volume
+	46, // 48: hopcopy.v1.DestinationTotals.verified:type_name -> hopcopy.v1.Volume
+	50, // 49: hopcopy.v1.DestinationTotals.omissions:type_name -> hopcopy.v1.Omissions
+	46, // 50: hopcopy.v1.DestinationTotals.reused:type_name -> hopcopy.v1.Volume
+	51, // 51: hopcopy.v1.DestinationTotals.listed_counts:type_name -> hopcopy.v1.ObjectCounts
+	51, // 52: hopcopy.v1.DestinationTotals.counts:type_name -> hopcopy.v1.ObjectCounts
+	36, // 53: hopcopy.v1.DestinationTotals.interrupted_counts:type_name -> hopcopy.v1.DestinationTotals.InterruptedCountsEntry
+	52, // 54: hopcopy.v1.DestinationTotals.written:type_name -> hopcopy.v1.WrittenObjects
+	52, // 55: hopcopy.v1.DestinationTotals.earlier_written:type_name -> hopcopy.v1.WrittenObjects
+	19, // 56: hopcopy.v1.DestinationTotals.finish:type_name -> hopcopy.v1.FinishScan
+	53, // 57: hopcopy.v1.FinishScan.task:type_name -> hopcopy.v1.FinishTask
+	54, // 58: hopcopy.v1.FinishScan.scan:type_name -> hopcopy.v1.Scan
+	41, // 59: hopcopy.v1.GatewayRecord.peer:type_name -> hopcopy.v1.Peer
+	2,  // 60: hopcopy.v1.GatewayRecord.status:type_name -> hopcopy.v1.GatewayStatus
+	22, // 61: hopcopy.v1.GatewayRecord.account:type_name -> hopcopy.v1.Account
+	55, // 62: hopcopy.v1.GatewayRecord.tasks:type_name -> hopcopy.v1.Task
+	56, // 63: hopcopy.v1.GatewayRecord.counters:type_name -> hopcopy.v1.Report
+	21, // 64: hopcopy.v1.GatewayRecord.ring_position:type_name -> hopcopy.v1.RingPosition
+	57, // 65: hopcopy.v1.Account.grant:type_name -> hopcopy.v1.Grant
+	23, // 66: hopcopy.v1.Account.vm_billing:type_name -> hopcopy.v1.VMBilling
+	58, // 67: hopcopy.v1.SegmentRecord.segment:type_name -> hopcopy.v1.Segment
+	59, // 68: hopcopy.v1.WaitRecord.cause:type_name -> hopcopy.v1.WaitCause
+	3,  // 69: hopcopy.v1.WaitRecord.stage:type_name -> hopcopy.v1.WaitStage
+	38, // 70: hopcopy.v1.SpendLimitRecord.job:type_name -> hopcopy.v1.Job
+	39, // 71: hopcopy.v1.SpendLimitRecord.outcome:type_name -> hopcopy.v1.JobState
+	1,  // 72: hopcopy.v1.SpendLimitRecord.stop_cause:type_name -> hopcopy.v1.StopCause
+	37, // 73: hopcopy.v1.SpendLimitRecord.request_spec_hashes:type_name -> hopcopy.v1.SpendLimitRecord.RequestSpecHashesEntry
+	41, // 74: hopcopy.v1.SpendLimitRecord.destination_gateways:type_name -> hopcopy.v1.Peer
+	49, // 75: hopcopy.v1.SpendLimitRecord.verification:type_name -> hopcopy.v1.VerifyScan
+	51, // 76: hopcopy.v1.DestinationTotals.InterruptedCountsEntry.value:type_name -> hopcopy.v1.ObjectCounts
+	77, // [77:77] is the sub-list for method output_type
+	77, // [77:77] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_wire_state_proto_init() }
@@ -3772,7 +3787,7 @@ func file_wire_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_state_proto_rawDesc), len(file_wire_state_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

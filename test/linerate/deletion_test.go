@@ -52,24 +52,35 @@ func runWithdrawalAtStatedCap(t *testing.T, extraLatency time.Duration,
 		spec.Selection = &hopcopyv1.Selection{
 			DeleteRemoved: true, DeleteExcluded: true, Rules: []*hopcopyv1.FilterRule{{Glob: "0000[01]*", Exclude: true}},
 		}
-		job := &hopcopyv1.Job{RequiredCostNanodollars: int64(units.Dollar / 50)}
-		submitWithRequiredCap := func() {
-			spec.MaxCostNanodollars = new(job.GetRequiredCostNanodollars())
-			submitted, err := cluster.CallJobAPI(ctx, started, (*coordinator.Coordinator).SubmitJob,
-				&hopcopyv1.SubmitJobRequest{Spec: spec, RequestId: fmt.Sprint(rand.Uint64())})
-			require.NoError(t, err)
-			job = waitForStop(ctx, t, started, submitted)
-			t.Log(job.GetState(), job.GetReason(), job.GetSpentNanodollars(), job.GetMaxCostNanodollars())
-		}
-		submitWithRequiredCap()
-		for job.GetIsRequiredCostPartial() {
-			submitWithRequiredCap()
-		}
-		require.Equal(t, hopcopyv1.JobState_JOB_STATE_REFUSED, job.GetState(), job.GetReason())
+		refused := submitUntilPriced(ctx, t, started, spec, units.Dollar/50)
 		close(slowdown)
-		submitWithRequiredCap()
-		check(ctx, started, run, job)
+		check(ctx, started, run, submitWithCap(ctx, t, started, spec, refused.GetRequiredCostNanodollars()))
 	})
+}
+
+// submitWithCap returns the job once it has stopped.
+func submitWithCap(
+	ctx context.Context, t *testing.T, started *cluster.Cluster, spec *hopcopyv1.JobSpec, maxCostNanodollars int64,
+) *hopcopyv1.Job {
+	spec.MaxCostNanodollars = &maxCostNanodollars
+	job, err := cluster.CallJobAPI(ctx, started, (*coordinator.Coordinator).SubmitJob,
+		&hopcopyv1.SubmitJobRequest{Spec: spec, RequestId: fmt.Sprint(rand.Uint64())})
+	require.NoError(t, err)
+	job = waitForStop(ctx, t, started, job)
+	t.Logf("%v after %v: %s", job.GetState(), units.Money(job.GetSpentNanodollars()), job.GetReason())
+	return job
+}
+
+// submitUntilPriced returns the first refusal, from firstCap on, that states the job's whole cost.
+func submitUntilPriced(
+	ctx context.Context, t *testing.T, started *cluster.Cluster, spec *hopcopyv1.JobSpec, firstCap units.Money,
+) *hopcopyv1.Job {
+	job := submitWithCap(ctx, t, started, spec, int64(firstCap))
+	for job.GetIsRequiredCostPartial() {
+		job = submitWithCap(ctx, t, started, spec, job.GetRequiredCostNanodollars())
+	}
+	require.Equal(t, hopcopyv1.JobState_JOB_STATE_REFUSED, job.GetState(), job.GetReason())
+	return job
 }
 
 func TestStatedCapPaysForDeletionsInASlowBucket(t *testing.T) {

@@ -45,6 +45,8 @@ type scenario struct {
 	objectBytes                 units.Bytes
 	// connectionRate follows from roundTripTime if it is zero.
 	connectionRate units.Gbps
+	// requestPriceFactor, unless zero, multiplies the fees of requests.
+	requestPriceFactor float64
 	// isForDirectory makes the job claim only the directory of its objects.
 	isForDirectory bool
 	// injectFault, if set, precedes each request of the job. Its error is the response.
@@ -187,8 +189,8 @@ func (r *jobRun) buildProfile() *profile.Profile {
 	for index, name := range names {
 		regions = append(regions, profile.Region{
 			Name: name, Provider: "aws", MaxVMs: 1, VMEgress: r.vmRate, VMIngress: r.vmRate, VMPrice: 1.5,
-			StoreRead:  profile.StoreAccess{USDPerThousandRequests: 0.0004},
-			StoreWrite: profile.StoreAccess{USDPerThousandRequests: 0.005},
+			StoreRead:  profile.StoreAccess{USDPerThousandRequests: 0.0004 * cmp.Or(r.requestPriceFactor, 1)},
+			StoreWrite: profile.StoreAccess{USDPerThousandRequests: 0.005 * cmp.Or(r.requestPriceFactor, 1)},
 		})
 		links = append(links, profile.Link{
 			LinkKey: profile.LinkKey{Src: name, Dst: names[1-index]}, RatePerVM: r.vmRate, Price: 0.05, RTT: r.roundTripTime,

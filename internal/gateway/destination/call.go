@@ -97,13 +97,13 @@ func (d *Destination) listInventory(ctx context.Context, target store.Store, req
 		return nil, err
 	}
 	page, err := d.getInventoryServer(target).ListInventory(ctx, request)
-	if err != nil || !d.policy.DeliversOnce {
-		return page, err
+	hasOtherRoots := false
+	if err == nil && d.policy.DeliversOnce {
+		hasOtherRoots, err = d.hasOtherRoots(ctx)
 	}
-	hasOtherRoots, err := d.hasOtherRoots(ctx)
-	if hasOtherRoots {
+	if nestedRootCount := d.nestedRootCount.Load(); err == nil && (hasOtherRoots || nestedRootCount > 0) {
 		page = proto.CloneOf(page)
-		page.HasOtherRoots = true
+		page.HasOtherRoots, page.NestedRootCount = hasOtherRoots, nestedRootCount
 	}
 	return page, err
 }

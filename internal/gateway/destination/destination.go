@@ -64,8 +64,9 @@ type Destination struct {
 	lockedDirectories lockedDirectoryCache
 	snapshot          finishSnapshot
 	markerSuspender   markerSuspender
-	// recordedNestedRoots has a key for each file that recordNestedRoot has written.
+	// recordedNestedRoots has a key for each file that recordNestedRoot has written, or has skipped in a dry run.
 	recordedNestedRoots sync.Map
+	nestedRootCount     atomic.Int64
 	// markerPass is the last pass in which this gateway has written or found the marker of a shared root.
 	markerPass atomic.Uint32
 	// hasNestedRoot and hasEnclosingRoot are the parts of the result of hasOtherRoots.

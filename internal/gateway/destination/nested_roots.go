@@ -51,6 +51,7 @@ func (d *Destination) recordNestedRoot(ctx context.Context, prefix string) error
 		return nil
 	}
 	if d.hasNestedRoot.Store(true); d.config.Assignment.GetSpec().GetDryRun() {
+		d.countNestedRoot(name)
 		return nil
 	}
 	writer, err := d.writers.getListingWriter(ctx, target)
@@ -58,9 +59,15 @@ func (d *Destination) recordNestedRoot(ctx context.Context, prefix string) error
 		return err // The nested job has started after the listing of an empty destination, and has none of its keys.
 	}
 	if err = writer.WriteMetadata(ctx, name, []byte(prefix)); err == nil {
-		d.recordedNestedRoots.Store(name, true)
+		d.countNestedRoot(name)
 	}
 	return err
+}
+
+func (d *Destination) countNestedRoot(name string) {
+	if _, isCounted := d.recordedNestedRoots.LoadOrStore(name, true); !isCounted {
+		d.nestedRootCount.Add(1)
+	}
 }
 
 // hasOtherRoots reports whether the listing has met a nested root so far, or an enclosing one may have receipts from the

@@ -34,6 +34,8 @@ type destinationClient struct {
 	locks     lockCache
 	// newestRunStart is the last value that an inventory page has reported.
 	newestRunStart atomic.Int64
+	// nestedRootCount is the highest value that an inventory page has reported.
+	nestedRootCount atomic.Int64
 }
 
 func (c *destinationClient) InspectObjects(ctx context.Context, request *wire.InspectObjectsRequest,

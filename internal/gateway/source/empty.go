@@ -66,6 +66,13 @@ func (c *destinationClient) ListInventory(ctx context.Context, request *wire.Lis
 	}
 	if err == nil {
 		c.newestRunStart.Store(reply.GetInventory().GetNewestRunStart())
+		c.raiseNestedRootCount(reply.GetInventory().GetNestedRootCount())
 	}
 	return reply.GetInventory(), err
+}
+
+func (c *destinationClient) raiseNestedRootCount(count int64) {
+	for known := c.nestedRootCount.Load(); known < count && !c.nestedRootCount.CompareAndSwap(known, count); {
+		known = c.nestedRootCount.Load()
+	}
 }

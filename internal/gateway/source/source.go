@@ -180,4 +180,10 @@ func (s *Source) FillReport(report *wire.Report) {
 	report.SegmentBytesLimit = int64(limit.bytes)
 	report.SegmentCountLimit = limit.segmentCount
 	report.ListTaskLimit = uint32(s.computeListTaskLimit())
+	for index, client := range s.destinations {
+		if count := client.nestedRootCount.Load(); count > 0 {
+			report.NestedRootCounts = append(report.NestedRootCounts, make([]int64, index+1-len(report.NestedRootCounts))...)
+			report.NestedRootCounts[index] = count
+		}
+	}
 }

@@ -174,6 +174,14 @@ func (d *Dispatcher) ApplyCounters(g *fleet.Gateway, previous *wire.Report) {
 	if current.StoreLatencyMillis != previous.StoreLatencyMillis {
 		d.record.StoreLatencyMillis = uint32(d.fleet.FindMaxStoreLatency().Milliseconds()) // The next phase stores it.
 	}
+	for index, count := range current.NestedRootCounts {
+		if count > d.record.NestedRootCounts[uint32(index)] {
+			if d.record.NestedRootCounts == nil {
+				d.record.NestedRootCounts = map[uint32]int64{}
+			}
+			d.record.NestedRootCounts[uint32(index)] = count
+		}
+	}
 	// Requests in flight count until they fail, so only a new maximum shows a request that is no retry.
 	if count := current.RequestCount - current.FailedRequestCount; count > g.MaxUnfailedRequestCount &&
 		d.record.Job.GetSpec().IsDestinationRegion(g.Region) {

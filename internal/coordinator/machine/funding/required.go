@@ -19,6 +19,8 @@ const (
 	requiredMargin = 1.1
 	// inventoryBytesPerObject bounds what a destination sends for an unchanged object, framing included.
 	inventoryBytesPerObject = 16
+	// These bound the requests that suspend and restore the marker of one nested root, and check its late requests.
+	nestedRootReadCount, nestedRootWriteCount = 16, 12
 )
 
 // ComputeWorkCost returns the cost of the store requests of work, and of its wire bytes at price.
@@ -115,6 +117,12 @@ func (r RestartCostModel) EstimateFinishCost() units.Money {
 	spec := r.Record.Job.Spec
 	cost := r.DescribeFinalCheck().EstimateFinishCost() +
 		r.Deletions.computeVMCost(r.Pricing, spec) + r.Deletions.ComputeCleanupCost(r.Pricing, spec)
+	for index, destination := range spec.Destinations {
+		if count := r.Record.NestedRootCounts[uint32(index)]; count > 0 {
+			cost += r.Pricing.GetRegion(destination.Region).
+				ComputeStoreCost(count*nestedRootReadCount, count*nestedRootWriteCount, 0)
+		}
+	}
 	// A gateway reserves the price of a full page before each listing request to a bucket outside its region.
 	for _, location := range spec.ListLocations() {
 		cost += units.Money(location.GetInternetAccess().ComputeSurcharge(0, 0, int64(bucketusage.MaxAzurePageBytes)))
