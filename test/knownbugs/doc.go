@@ -1,0 +1,2 @@
+// Package knownbugs runs the scripts that show the README's known issues on real processes.
+package knownbugs
