@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -29,8 +28,6 @@ const (
 	// maxSiblingCount bounds the listing of the parent.
 	maxSiblingCount = 10_000
 )
-
-var numberPattern = regexp.MustCompile(`[0-9]+`)
 
 // A seriesMember holds the records of one directory. Each may be nil.
 type seriesMember struct {
@@ -91,7 +88,8 @@ func (c *destinationLocker) listSeries(ctx context.Context) (urls []string, _ er
 	}
 	parentURL := ancestors[len(ancestors)-1]
 	ownName, _ := storeurl.CutLocation(parentURL, strings.TrimSuffix(url, "/"))
-	if !numberPattern.MatchString(ownName) {
+	ownPattern := storeurl.MaskNumbers(ownName)
+	if !strings.Contains(ownPattern, "0") {
 		return nil, nil
 	}
 	if path, isDirectory := storeurl.GetDirectory(parentURL); isDirectory && unix.Access(path, unix.R_OK) != nil {
@@ -104,11 +102,11 @@ func (c *destinationLocker) listSeries(ctx context.Context) (urls []string, _ er
 	defer parent.Close()
 	listingCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	siblingCount, ownPattern := 0, numberPattern.ReplaceAllString(ownName, "0")
+	siblingCount := 0
 	err = store.VisitChildren(listingCtx, parent, "", func(name string) {
 		if siblingCount++; siblingCount > maxSiblingCount {
 			cancel()
-		} else if numberPattern.ReplaceAllString(name, "0") == ownPattern {
+		} else if storeurl.MaskNumbers(name) == ownPattern {
 			urls = append(urls, strings.TrimSuffix(parentURL, "/")+"/"+strings.TrimSuffix(name, "/"))
 		}
 	})

@@ -78,8 +78,25 @@ func (r *Recipients) findPrevious(d *delivery, list recipientList) (*delivery, s
 	}), scopeChildren
 }
 
+// findLastOfPartner returns the partner's last delivery from the source of d, or else from that source's series. For a
+// new source, every restriction that the partner still has counts, and one with the filter of d is preferred.
 func (r *Recipients) findLastOfPartner(d *delivery) *delivery {
-	return r.findLast(d.getPartnerScope(), func(*delivery) bool { return true })
+	isRestriction := func(other *delivery) bool {
+		return other.filter.IsRestricted() && r.isLastAtLocation(other) &&
+			r.findLast(other.getMappingScope(), other.mayShareServer) == other
+	}
+	for _, isMatch := range []func(*delivery) bool{
+		d.hasSameSource,
+		d.hasSameSourceSeries,
+		func(other *delivery) bool { return other.filter.GetKey() == d.filter.GetKey() && isRestriction(other) },
+		isRestriction,
+		matchAnyDelivery,
+	} {
+		if last := r.findLast(d.getPartnerScope(), isMatch); last != nil {
+			return last
+		}
+	}
+	return nil
 }
 
 func (r *Recipients) isLastAtLocation(d *delivery) bool {
@@ -115,6 +132,7 @@ func (r *Recipients) findRestriction(c *recipient) *delivery {
 	}
 	candidates := []*delivery{
 		r.findLastOfPartner(c.delivery),
+		r.findLast(c.getPartnerScope(), matchAnyDelivery),
 		r.findLast(c.getDirectoryScope(scopeDescendants, c.url), func(nested *delivery) bool {
 			return c.mayShareServer(nested) && r.isLastAtLocation(nested)
 		}),
@@ -148,24 +166,29 @@ func (r *Recipients) hasAdoptedFilter(c *recipient, list recipientList) bool {
 	if !isCandidate {
 		return false
 	}
-	siblingScope := c.getSiblingScope()
 	for s := range r.deliveries {
 		if s.isWithdrawal || s.kind != scopePartner && s.kind != scopeMapping {
 			continue
 		}
-		other := r.findLast(s, func(d *delivery) bool { return s.kind == scopePartner || d.location.Partner == "" })
-		if other == nil {
-			continue
-		}
-		areNamed := c.location.Partner != "" && other.location.Partner != ""
-		isRelated := areNamed || other.sourceURL == c.sourceURL || other.mapping.sourceURL == c.mapping.sourceURL
-		// The removal of a destination from a command line shifts even the filter "+ **" to the next one.
-		isShifted := cmp.Or(c.location.Partner, other.location.Partner) == "" && other.job == c.previous.job &&
-			c.filter.GetKey() == other.filter.GetKey()
-		if isRelated && (isShifted || c.change.AdoptsFilter(other.filter)) && !c.change.IsConfirmed(other.filter) &&
-			!list.hasRecipient(other) && (c.origin != scopeChildren || other.getSiblingScope() != siblingScope) {
+		last := r.findLast(s, func(d *delivery) bool { return s.kind == scopePartner || d.location.Partner == "" })
+		if r.takesFilterOf(c, last, list) ||
+			s.kind == scopePartner && r.takesFilterOf(c, r.findLast(s, c.hasSameSource), list) {
 			return true
 		}
 	}
 	return false
+}
+
+// takesFilterOf is hasAdoptedFilter for the one delivery other, which may be nil.
+func (r *Recipients) takesFilterOf(c *recipient, other *delivery, list recipientList) bool {
+	if other == nil {
+		return false
+	}
+	areNamed := c.location.Partner != "" && other.location.Partner != ""
+	isRelated := areNamed || other.sourceURL == c.sourceURL || other.mapping.sourceURL == c.mapping.sourceURL
+	// The removal of a destination from a command line shifts even the filter "+ **" to the next one.
+	isShifted := cmp.Or(c.location.Partner, other.location.Partner) == "" && other.job == c.previous.job &&
+		c.filter.GetKey() == other.filter.GetKey()
+	return isRelated && (isShifted || c.change.AdoptsFilter(other.filter)) && !c.change.IsConfirmed(other.filter) &&
+		!list.hasRecipient(other) && (c.origin != scopeChildren || other.getSiblingScope() != c.getSiblingScope())
 }

@@ -202,6 +202,24 @@ func TestWithdrawalFollowsItsRecipientToOtherRoots(t *testing.T) {
 	})
 }
 
+func TestPartnerIsCheckedAgainstItsLastDeliveryFromTheSameSource(t *testing.T) {
+	const movedPartnerText = "partner a has another destination and another filter"
+	for _, reports := range []string{"a:docs:**", "a:docs:*.pdf"} {
+		requireVerdicts(t, "from=runs/41 a:inbox/a:-S2/,**; from=reports "+reports, map[string]string{
+			"from=runs/41 a:inbox/b:**":      movedPartnerText,
+			"from=runs/42 a:inbox/b:**":      movedPartnerText,
+			"from=other a:inbox/b:**":        movedPartnerText,
+			"from=runs/41 a:inbox/b:-S2/,**": "",
+			"from=runs/42 a:inbox/b:-S2/,**": "",
+			"from=other a:inbox/b:-S2/,**":   "",
+		})
+	}
+	requireVerdicts(t, "from=reports a:docs:**; a:A:x", map[string]string{"from=reports a:new:**": ""})
+	requireVerdicts(t, "a:A:x; from=reports a:A:**", map[string]string{"a:N:**": movedPartnerText})
+	requireVerdicts(t, "a:A:x; a:A:**", map[string]string{"from=other a:N:**": ""})
+	requireVerdicts(t, "a:A:x; b:B:y; from=reports b:docs:**", map[string]string{"a:A:y": movedText})
+}
+
 func TestLaterWithdrawalBindsAnUnfinishedJobUnlessItIsRejected(t *testing.T) {
 	f := newRecipientFixture("a:A:**")
 	job := f.addJob("resend a:A:**", hopcopyv1.JobState_JOB_STATE_PAUSED).Job

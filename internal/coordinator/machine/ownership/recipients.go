@@ -79,7 +79,9 @@ type delivery struct {
 	// url, sourceURL and mapping are normalized.
 	url, sourceURL string
 	mapping        mapping
-	filter         *selection.FilterSummary
+	// sourceSeries is sourceURL with masked numbers.
+	sourceSeries string
+	filter       *selection.FilterSummary
 	// firstTime is the submit time of the first job to the location.
 	firstTime time.Time
 	// withdrawalSpec is the job's spec if selection.RecordsWithdrawal holds for it and index.
@@ -95,8 +97,9 @@ func describeDelivery(source, destination *hopcopyv1.Location) *delivery {
 			Partner: destination.GetPartner(),
 		},
 		url: storeurl.NormalizeLocation(destination.GetUrl()), sourceURL: storeurl.NormalizeLocation(source.GetUrl()),
-		mapping: mapping{storeurl.NormalizeLocation(m.sourceURL), storeurl.NormalizeLocation(m.destinationURL)},
-		filter:  selection.SummarizeFilter(destination.GetRules()),
+		mapping:      mapping{storeurl.NormalizeLocation(m.sourceURL), storeurl.NormalizeLocation(m.destinationURL)},
+		sourceSeries: storeurl.MaskNumbers(storeurl.NormalizeLocation(source.GetUrl())),
+		filter:       selection.SummarizeFilter(destination.GetRules()),
 	}
 }
 
@@ -155,6 +158,14 @@ func (d *delivery) getStoreURL() string {
 func (d *delivery) hasSameLocation(other *delivery) bool {
 	return d.getLocationScope() == other.getLocationScope() && d.mayShareServer(other)
 }
+
+func (d *delivery) hasSameSource(other *delivery) bool { return d.sourceURL == other.sourceURL }
+
+func (d *delivery) hasSameSourceSeries(other *delivery) bool {
+	return d.sourceSeries == other.sourceSeries
+}
+
+func matchAnyDelivery(*delivery) bool { return true }
 
 // getTime returns the zero time for nil.
 func (d *delivery) getTime() time.Time {
@@ -307,12 +318,12 @@ func (r *Recipients) findLast(s scope, isMatch func(*delivery) bool) *delivery {
 	return nil
 }
 
-// compactLists removes each delivery that is not binding, or that an admitted one with the same location and partner
-// follows. A job that resends withdrawn keys does not replace a withdrawal.
+// compactLists removes each delivery that is not binding, or that an admitted one with the same location, partner and
+// source follows. A job that resends withdrawn keys does not replace a withdrawal.
 func (r *Recipients) compactLists() {
 	type variant struct {
-		url, endpoint, partner string
-		isDeletion             bool
+		url, endpoint, partner, sourceURL string
+		isDeletion                        bool
 	}
 	r.entryCount = 0
 	clear(r.filters)
@@ -320,7 +331,13 @@ func (r *Recipients) compactLists() {
 		isReplaced := map[variant]bool{}
 		var kept []*delivery
 		for _, d := range slices.Backward(list) {
-			v := variant{d.location.Url, d.location.Endpoint, d.location.Partner, s.isWithdrawal && d.deletesExcluded()}
+			v := variant{
+				d.location.Url,
+				d.location.Endpoint,
+				d.location.Partner,
+				d.sourceURL,
+				s.isWithdrawal && d.deletesExcluded(),
+			}
 			if r.isBinding(d) && !isReplaced[v] {
 				kept, isReplaced[v] = append(kept, d), IsAdmitted(d.job.record)
 				r.filters[d.filter.GetKey()] = d.filter
