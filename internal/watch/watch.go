@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/base/bitmask"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -218,6 +219,7 @@ func (w *watcher) readState(ctx context.Context) error {
 // detectOtherFilters updates supersededMask and pendingMask. It does not end the watch, whose automatic restart would use
 // its old filter.
 func (w *watcher) detectOtherFilters(state *hopcopyv1.WatchState) {
+	previousPendingMask := w.pendingMask
 	w.supersededMask, w.pendingMask = w.supersededMask&^w.pendingMask, 0
 	for _, index := range w.listLaterFilters(state.GetOtherFilterTimes()) {
 		w.supersededMask |= 1 << index
@@ -228,6 +230,19 @@ func (w *watcher) detectOtherFilters(state *hopcopyv1.WatchState) {
 		w.pendingMask |= 1 << index
 	}
 	w.supersededMask |= w.pendingMask
+	for index := range bitmask.IterateIndexes(w.pendingMask &^ previousPendingMask) {
+		w.Log(
+			"Warning: %s gets nothing while a later job with another filter there, such as a withdrawal, awaits admission; "+
+				"'hopcopy job list' shows whether that job is queued or paused",
+			w.Spec.FormatDestination(index),
+		)
+	}
+	for index := range bitmask.IterateIndexes(previousPendingMask &^ w.supersededMask) {
+		w.Log(
+			"%s is served again, because the job with another filter has ended before its admission",
+			w.Spec.FormatDestination(index),
+		)
+	}
 }
 
 // listLaterFilters returns the destinations outside supersededMask whose element of submitTimes follows filterTimes.

@@ -385,10 +385,16 @@ func TestWithdrawalHoldsBackItsPartnerOnlyUntilItIsRejected(t *testing.T) {
 		f.update(func() { f.jobs = append(f.jobs, withdrawal) })
 		f.finishRuns(1, "x")
 		f.requireSubmissions(time.Hour, "x/ to a")
-		f.update(func() { withdrawal.State = stateFailed })
+		f.update(func() {
+			require.Equal(t, 1, strings.Count(strings.Join(f.log, "\n"), "Warning: partner b gets nothing while a later job"))
+			withdrawal.State = stateFailed
+		})
 		f.requireSubmissions(time.Hour, "x/ to b")
 		f.finishRuns(1, "y")
 		f.requireSubmissions(time.Hour, "y/ to a b")
-		require.NotContains(t, strings.Join(f.log, "\n"), "gets nothing more")
+		f.update(func() {
+			require.NotContains(t, strings.Join(f.log, "\n"), "gets nothing more")
+			require.Contains(t, strings.Join(f.log, "\n"), "partner b is served again")
+		})
 	})
 }
