@@ -5,4 +5,4 @@
 - **Cause.** The listing omitted a fixed list of transient names, and no glob matches what a record contains.
 - **Fix.** [Only a destination that gets every key](partner-allowlists.md) gets such files, and never the restored or displaced copies.
 - **Cost.** A job with a glob, a file list or a filter no longer copies nested receipts. The job's own receipts cover those objects.
-- **Test.** `TestNestedRecordsReachOnlyADestinationThatGetsEveryKey`. `TestKeyThatTheListingSkipsDoesNotCountAsRemoved`. `TestVerifyTreatsTheCopiedReceiptsOfAnotherStoreAsData` removes its key instead of excluding it. `TestNoSelectionOrLinkReadsTheWorkFiles` now expects two of its jobs to succeed without a work file, where they failed.
+- **Test.** `TestNestedRecordsReachOnlyADestinationThatGetsEveryKey`. `TestKeyThatTheListingSkipsDoesNotCountAsRemoved`. `TestVerifyTreatsTheCopiedReceiptsOfAnotherStoreAsData` removes its key instead of excluding it. `TestNoSelectionOrLinkReadsTheWorkFiles` now expects its job with a glob to succeed without a work file, where it failed.

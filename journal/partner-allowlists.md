@@ -25,6 +25,8 @@ And the files that 6294ea30 had delivered, but that the listing omits, counted a
 
 The work store inside a source was refused if a glob selected its files. A job with a glob now copies none of them, so it is refused only for a symbolic link into them.
 
+A record that a file list names [fails by name](bug-683-file-list-drops-nested-record.md), because the omission of a listed key would be a wrong answer.
+
 ## A report
 
 `--destination` always redacts. The locations and the selection are built field by field, as the job already was.

@@ -32,13 +32,14 @@ func TestNoSelectionOrLinkReadsTheWorkFiles(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.Symlink("work/.hopcopy/jobs", filepath.Join(f.source, "link")))
 
-	for _, flags := range [][]string{
-		{"--include", "*.segment"},
-		{"--files-from", f.writeList("a.segment\n" + limitRecords[len(limitRecords)-1][len(f.source)+1:] + "\n")},
-	} {
-		require.EqualValues(t, 1, f.runCopy(0, append(flags, "--max-cost", "1")...).ObjectsTotal, flags)
-		f.requirePublishedFiles("a.segment")
-	}
+	require.EqualValues(t, 1, f.runCopy(0, "--include", "*.segment", "--max-cost", "1").ObjectsTotal)
+	f.requirePublishedFiles("a.segment")
+	workKey := limitRecords[len(limitRecords)-1][len(f.source)+1:]
+	listed := f.RequireExitCode(
+		1,
+		f.buildCopyArguments("--files-from", f.writeList("a.segment\n"+workKey), "--max-cost", "1")...)
+	require.Contains(t, listed.Stdout+listed.Stderr, workKey)
+	f.requirePublishedFiles("a.segment")
 	require.Contains(t, f.runCopy(1, "--copy-links", "--exclude", "/work/", "--max-cost", "1").Reason, "work store")
 	f.requirePublishedFiles("a.segment")
 }

@@ -11,11 +11,16 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
+	"github.com/hopcopy/hopcopy/internal/job/selection"
 	"github.com/hopcopy/hopcopy/internal/job/selection/keylist"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
 var errFileListEnded = errors.New("the file list has no more keys")
+
+// nestedRecordFailure is the cause of a listed key for which selection.IsNestedMetadata holds.
+const nestedRecordFailure = "a job with a file list copies nothing from a nested .hopcopy/, whose records may name " +
+	"unlisted keys; remove the key from the list, or pass --exclude .hopcopy/"
 
 // A listedObject holds the fields of an entry that the source's listing and the job's lists set. It has less than half
 // of an entry's size, which shortens the one stage that lists the source. See journal/listing-cpu.md.
@@ -172,6 +177,12 @@ func (j *listJoin) addObject(ctx context.Context, object listedObject) error {
 	if object.isUnlisted && (object.isMissing || !j.config.isMatchedSentinel(object.Key)) {
 		return nil
 	}
+	if j.isFileList && selection.IsNestedMetadata(object.Key) {
+		if strings.HasSuffix(object.Key, "/") && object.failure == "" { // A directory selects nothing.
+			return nil
+		}
+		object.failure = nestedRecordFailure
+	}
 	return j.emit(object)
 }
 
@@ -182,7 +193,7 @@ func (j *listJoin) skipListedKey(ctx context.Context, nextKey string) error {
 		return err
 	}
 	// If the source is itself a copy, find also names hopcopy's files, which are never data.
-	if strings.HasPrefix(missing.Key+"/", store.MetadataDirectory+"/") || isTransientKey(missing.Key) {
+	if strings.HasPrefix(missing.Key+"/", store.MetadataDirectory+"/") || !j.isFileList && isTransientKey(missing.Key) {
 		return nil
 	}
 	// The output of find names directories too. They select nothing below them, and are not missing.
@@ -202,6 +213,8 @@ func (j *listJoin) skipListedKey(ctx context.Context, nextKey string) error {
 	switch parent := &j.failedDirectory; {
 	case parent.Key != "" && strings.HasPrefix(missing.Key, parent.Key):
 		missing.failure, missing.isMissing = parent.failure, false
+	case isTransientKey(missing.Key): // The listing omits it even if the source has it.
+		missing.failure = nestedRecordFailure
 	case strings.TrimSpace(missing.Key) != missing.Key:
 		missing.failure = "the listed key is not in the source; the spaces at its ends are part of it"
 	case j.isFileList:

@@ -46,7 +46,9 @@ func CompileRules(spec *hopcopyv1.JobSpec) (*Rules, error) {
 		r.ruleSets = []ruleSet{{selection.NewMatchCounter(selected, matcher, sourceURL), allDestinations}}
 	}
 	for index, destination := range spec.GetDestinations() {
-		matcher, err := selection.CompileDestination(destination)
+		matcher, err := selection.Compile(
+			&hopcopyv1.Selection{Rules: destination.GetRules(), FileList: selected.GetFileList()},
+		)
 		if err != nil {
 			return nil, err
 		}

@@ -20,7 +20,8 @@ type Matcher struct {
 	index       *literalIndex
 	publishLast []glob
 	directories Directories
-	// omitsNestedRecords is set if the rules or a file list can omit a key, which the records of a nested copy would name.
+	// omitsNestedRecords is set if the rules can omit a key, which the records of a nested copy would name. With a file
+	// list it is not, because the listing fails each listed record that the rules include.
 	omitsNestedRecords bool
 	// The sets are nil only in the zero Matcher, which includes all keys.
 	includedPrefixes, listedPrefixes prefixSet
@@ -41,7 +42,7 @@ func Compile(selection *hopcopyv1.Selection) (*Matcher, error) {
 		}
 		matcher.rules = append(matcher.rules, rule{compiled, filter.GetExclude()})
 	}
-	matcher.omitsNestedRecords = selection.GetFileList() != nil ||
+	matcher.omitsNestedRecords = selection.GetFileList() == nil &&
 		len(matcher.rules) > 0 && (matcher.rules[0].excludes || !matcher.rules[0].isCatchAll())
 	matcher.index = newLiteralIndex(matcher.rules)
 	for _, pattern := range selection.GetPublishLast() {
