@@ -12,3 +12,6 @@
 The finder's script still fails. It has 400 unchanged roots, a local source and a first cap of $0.0002. That refusal precedes any listing of the destination, and names $0.0134.
 The listing then reads the records of each root and writes a working file for it. It spends $0.0127, and the job is refused with a cap of $0.0385. `6294ea30` finished for $0.0040.
 The cap holds. No quote can count roots before a listing, so the remedy is fewer requests: one working file for each inventory page, and no second listing of each root's records. That was not built, and no Go test shows it.
+
+In a trace on the model's S3, an unchanged root costs the listing two lists, one write and about five reads, and the finish one list, about three reads and one deletion.
+Dropping one list would only raise the number of roots at which the cap fails. The script also needs the finish to be priced for changed roots alone, which the listing does not report.
