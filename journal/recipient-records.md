@@ -63,3 +63,17 @@ because one may be a dead mount, and every new destination would pay. My first v
 
 No check can see a record that the grant hides or that the partner has deleted. An exchange of edited filters would need hashes of each partner's rules at the others, from which they could guess
 the participants' names.
+
+## Several sources, series and mirrors
+
+A model's test of the first version found that "the newest record" is too coarse ([611](bug-611-other-source-hides-a-filter.md) to [616](bug-616-shared-edit-is-refused.md)). The rule is now: **the most specific record
+counts, and a less specific one never hides it.** That is the same source before another, and the same series before another sibling.
+
+| Question | Rejected, by reasoning | Chosen |
+|---|---|---|
+| A partner's new source | Its newest filter, which an unrestricted delivery hides | Any restriction that it still has |
+| What a withdrawal binds at a disjoint root | Nothing at an earlier destination: a participant's report would reach the partner | The filter describes the recipient and always binds. The job's globs describe one source, and spare a separate copy |
+| When another series is another recipient | If this one is older: an outdated file with the old naming would send | If this one has a withdrawal of its own |
+| Following another's edit | If the other ever had this filter: a filter that was passed on looks the same | If the other's last change left this filter, after this recipient's last job |
+
+For the last, the compaction and the batches also keep the two deliveries around the last change of a filter.

@@ -61,7 +61,7 @@ func (r *Recipients) CheckFilters(spec *hopcopyv1.JobSpec) error {
 }
 
 // findPrevious returns the last delivery with the location or the mapping of d, or else with its partner, or else to a
-// restricted sibling that list lacks.
+// sibling that list lacks: a restricted one of its series, any of its series, or any restricted one.
 func (r *Recipients) findPrevious(d *delivery, list recipientList) (*delivery, scopeKind) {
 	last := selectLater(
 		r.findLast(d.getLocationScope(), d.mayShareServer),
@@ -73,9 +73,19 @@ func (r *Recipients) findPrevious(d *delivery, list recipientList) (*delivery, s
 	if last = r.findLastOfPartner(d); last != nil {
 		return last, scopePartner
 	}
-	return r.findLast(d.getSiblingScope(), func(sibling *delivery) bool {
-		return d.mayShareServer(sibling) && r.isLastAtLocation(sibling) && !list.hasLocation(sibling)
-	}), scopeChildren
+	isCandidate := func(sibling *delivery) bool { return r.mayContinueSibling(d, sibling, list) }
+	return cmp.Or(
+		r.findLast(
+			d.getSeriesScope(),
+			func(member *delivery) bool { return member.filter.IsRestricted() && isCandidate(member) },
+		),
+		r.findLast(d.getSeriesScope(), isCandidate),
+		r.findLast(d.getSiblingScope(), isCandidate),
+	), scopeChildren
+}
+
+func (r *Recipients) mayContinueSibling(d, sibling *delivery, list recipientList) bool {
+	return d.mayShareServer(sibling) && r.isLastAtLocation(sibling) && !list.hasLocation(sibling)
 }
 
 // findLastOfPartner returns the partner's last delivery from the source of d, or else from that source's series. For a
@@ -107,7 +117,7 @@ func (r *Recipients) isLastAtLocation(d *delivery) bool {
 func (r *Recipients) checkFilter(c *recipient, list recipientList) (*delivery, error) {
 	previous, partner := c.previous, c.location.Partner
 	if !c.hasFilter {
-		if last := r.findRestriction(c); last != nil {
+		if last := r.findRestriction(c, list); last != nil {
 			return last, selection.NewMissingFilterError(c.index)
 		}
 		return nil, nil
@@ -125,8 +135,9 @@ func (r *Recipients) checkFilter(c *recipient, list recipientList) (*delivery, e
 	return nil, nil
 }
 
-// findRestriction returns a restricted delivery that c continues, or a later one to its partner, above it or below it.
-func (r *Recipients) findRestriction(c *recipient) *delivery {
+// findRestriction returns a restricted delivery that c continues, or a later one to its partner, above it, below it or,
+// if c is new, beside it.
+func (r *Recipients) findRestriction(c *recipient, list recipientList) *delivery {
 	if c.previous != nil && c.previous.filter.IsRestricted() {
 		return c.previous
 	}
@@ -136,6 +147,11 @@ func (r *Recipients) findRestriction(c *recipient) *delivery {
 		r.findLast(c.getDirectoryScope(scopeDescendants, c.url), func(nested *delivery) bool {
 			return c.mayShareServer(nested) && r.isLastAtLocation(nested)
 		}),
+	}
+	if c.origin == scopeChildren {
+		candidates = append(candidates, r.findLast(c.getSiblingScope(), func(sibling *delivery) bool {
+			return r.mayContinueSibling(c.delivery, sibling, list)
+		}))
 	}
 	for _, ancestor := range c.listAncestors() {
 		candidates = append(candidates, r.findLast(c.getDirectoryScope(scopeLocation, ancestor), c.mayShareServer))
@@ -190,5 +206,24 @@ func (r *Recipients) takesFilterOf(c *recipient, other *delivery, list recipient
 	isShifted := cmp.Or(c.location.Partner, other.location.Partner) == "" && other.job == c.previous.job &&
 		c.filter.GetKey() == other.filter.GetKey()
 	return isRelated && (isShifted || c.change.AdoptsFilter(other.filter)) && !c.change.IsConfirmed(other.filter) &&
-		!list.hasRecipient(other) && (c.origin != scopeChildren || other.getSiblingScope() != c.getSiblingScope())
+		!list.hasRecipient(other) && (c.origin != scopeChildren || other.getSiblingScope() != c.getSiblingScope()) &&
+		!r.followsEdit(c, other)
+}
+
+// followsEdit reports whether the recipient of other still had the previous filter of c when c last had it, and has
+// replaced it since by the filter of other. Then neither gains what the other had before.
+func (r *Recipients) followsEdit(c *recipient, other *delivery) bool {
+	s := other.getMappingScope()
+	if other.location.Partner != "" {
+		s = other.getPartnerScope()
+	}
+	newestFirst := []*delivery{other}
+	for d := range r.iterateNewestFirst(s) {
+		if d.getTime().Before(other.getTime()) && IsAdmitted(d.job.record) && d.hasSameSourceSeries(other) {
+			newestFirst = append(newestFirst, d)
+		}
+	}
+	change := selectLastChange(newestFirst, (*delivery).hasSameFilter)[1:]
+	return len(change) > 0 && change[0].getTime().After(c.previous.getTime()) &&
+		change[1].filter.HasSameRules(c.previous.filter)
 }

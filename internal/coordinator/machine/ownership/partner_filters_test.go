@@ -16,17 +16,20 @@ import (
 
 const testRetention = 1000 * time.Hour
 
-// buildPartnerSpec takes words that are separated by spaces: "from=SOURCE", "withdraw", "resend", or a destination of
-// the form PARTNER:DIRECTORY:GLOB,-GLOB. A destination in parentheses is omitted.
+// buildPartnerSpec takes words that are separated by spaces: "from=SOURCE", "withdraw", "exclude=GLOB", "resend",
+// or a destination of the form PARTNER:DIRECTORY:GLOB,-GLOB. A destination in parentheses is omitted.
 func buildPartnerSpec(words string) *hopcopyv1.JobSpec {
 	spec := &hopcopyv1.JobSpec{
 		Source: &hopcopyv1.Location{Url: "/runs"}, OmittedDestinations: map[uint32]*hopcopyv1.Location{},
+		Selection: &hopcopyv1.Selection{},
 	}
 	for word := range strings.FieldsSeq(words) {
 		if source, isSource := strings.CutPrefix(word, "from="); isSource {
 			spec.Source.Url = "/" + source
 		} else if word == "withdraw" {
-			spec.Selection = &hopcopyv1.Selection{DeleteRemoved: true, DeleteExcluded: true}
+			spec.Selection.DeleteRemoved, spec.Selection.DeleteExcluded = true, true
+		} else if glob, isExclude := strings.CutPrefix(word, "exclude="); isExclude {
+			spec.Selection.Rules = append(spec.Selection.Rules, &hopcopyv1.FilterRule{Glob: glob, Exclude: true})
 		} else if word != "resend" {
 			fields := strings.Split(strings.Trim(word, "()"), ":")
 			location := &hopcopyv1.Location{
@@ -64,8 +67,12 @@ func newRecipientFixture(history string) *recipientFixture {
 }
 
 func (f *recipientFixture) restoreIndex() {
-	f.Recipients = NewRecipients(slices.Values(f.records), func(func(*wire.JobRecord) bool) {}, testRetention,
-		func() time.Time { return f.now })
+	f.Recipients = NewRecipients(
+		slices.Values(OmitRepetitions(f.records)),
+		func(func(*wire.JobRecord) bool) {},
+		testRetention,
+		func() time.Time { return f.now },
+	)
 }
 
 func (f *recipientFixture) addJob(words string, state hopcopyv1.JobState) *wire.JobRecord {
@@ -218,6 +225,68 @@ func TestPartnerIsCheckedAgainstItsLastDeliveryFromTheSameSource(t *testing.T) {
 	requireVerdicts(t, "a:A:x; from=reports a:A:**", map[string]string{"a:N:**": movedPartnerText})
 	requireVerdicts(t, "a:A:x; a:A:**", map[string]string{"from=other a:N:**": ""})
 	requireVerdicts(t, "a:A:x; b:B:y; from=reports b:docs:**", map[string]string{"a:A:y": movedText})
+}
+
+func TestMirrorsOfDisjointDirectoriesKeepTheirOwnGlobs(t *testing.T) {
+	for _, names := range [][2]string{{"a", "b"}, {"disk1", "disk2"}} {
+		first := fmt.Sprintf("withdraw exclude=*.tmp from=data/%s :backup/%[1]s:", names[0])
+		second := fmt.Sprintf("withdraw exclude=*.log from=data/%s :backup/%[1]s:", names[1])
+		requireVerdicts(t, first+"; resend "+second, map[string]string{
+			first:                                 "",
+			second:                                "",
+			"from=other/z :backup/unrelated:":     "",
+			"from=data/new :backup/new:":          withdrawnText,
+			"from=data :backup:":                  withdrawnText,
+			strings.Replace(first, "tmp", "x", 1): withdrawnText,
+		})
+	}
+	f := newRecipientFixture(":other:")
+	plainCopy := f.addJob("from=data/a :backup/a:", hopcopyv1.JobState_JOB_STATE_RUNNING).Job
+	nextWeek := f.addJob("from=data/42 :backup/42:", hopcopyv1.JobState_JOB_STATE_RUNNING).Job
+	f.addJob("withdraw exclude=S2/ from=data/41 :backup/41:", hopcopyv1.JobState_JOB_STATE_DONE)
+	require.NoError(t, f.CheckLaterWithdrawals(plainCopy, true))
+	require.ErrorContains(t, f.CheckLaterWithdrawals(nextWeek, true), withdrawnText)
+}
+
+func TestGlobsOfAWithdrawalDoNotBindAnEarlierDeliveryOfAnotherSource(t *testing.T) {
+	const history = "from=reports a:a/docs:** b:b/docs:**; withdraw exclude=tmp/ a:a/runs:** b:b/runs:-S2/,**"
+	requireVerdicts(t, history, map[string]string{
+		"from=reports a:a/docs:**":      "",
+		"from=reports b:b/docs:-S2/,**": "",
+		"from=reports b:b/docs:**":      withdrawnText,
+		"from=runs/1 a:a/docs:**":       withdrawnText,
+		"from=other a:new:**":           withdrawnText,
+	})
+	for _, override := range []string{"resend", "resend withdraw"} {
+		requireVerdicts(t, history+"; "+override+" from=reports b:b/docs:**",
+			map[string]string{"exclude=tmp/ b:new:**": withdrawnText, "from=reports b:b/docs:**": ""})
+	}
+}
+
+func TestEachSeriesInAParentContinuesItsOwnRecords(t *testing.T) {
+	const firstWeek, exchange = ":out/a-41:** :out/b-41:-S2/,**", ":out/a-42:-S2/,** :out/b-42:**"
+	requireVerdicts(t, "withdraw "+firstWeek, map[string]string{
+		":out/a-42:** :out/b-42:-S2/,**": "",
+		":out/a-42:**":                   "",
+		":out/b-42:**":                   withdrawnText,
+		":out/c-42:**":                   withdrawnText,
+	})
+	requireVerdicts(t, firstWeek, map[string]string{exchange: shiftedText, ":out/b-42:": missingText})
+	requireVerdicts(t, ":out/a-41:**; :out/b:x", map[string]string{":out/a-42:": missingText})
+	requireVerdicts(t, "withdraw :out/b-41:-S2/,**; resend :out/a-42:**", map[string]string{":out/b-42:**": withdrawnText})
+}
+
+func TestRecipientsWithEqualFiltersMayMakeTheSameEdit(t *testing.T) {
+	for history, expected := range map[string]string{
+		"a:A:x; b:B:x; a:A:y":               "",
+		"b:B:x; a:A:x; a:A:y; a:A:y; a:A:y": "",
+		"a:A:w; b:B:w; a:A:x; b:B:x; a:A:y": "",
+		"a:A:w; b:B:x; a:A:y":               movedText,
+		"a:A:x; a:A:w; b:B:x; a:A:y":        movedText,
+		"a:A:x; a:A:y; b:B:x; a:A:y":        movedText,
+	} {
+		requireVerdicts(t, history, map[string]string{"b:B:y": expected})
+	}
 }
 
 func TestLaterWithdrawalBindsAnUnfinishedJobUnlessItIsRejected(t *testing.T) {

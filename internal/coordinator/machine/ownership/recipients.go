@@ -3,7 +3,9 @@ package ownership
 import (
 	"cmp"
 	"iter"
+	"path"
 	"slices"
+	"strings"
 	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
@@ -48,6 +50,8 @@ const (
 	scopePartner scopeKind = iota
 	scopeLocation
 	scopeMapping
+	// scopeSeries holds the deliveries to the siblings whose names differ only in their numbers.
+	scopeSeries
 	// scopeChildren and scopeDescendants hold deliveries to the roots in a directory: only restricted ones, or withdrawals.
 	scopeChildren
 	scopeDescendants
@@ -136,6 +140,11 @@ func (d *delivery) getSiblingScope() scope {
 	return scope{kind: scopeChildren}
 }
 
+func (d *delivery) getSeriesScope() scope {
+	parent, name := path.Split(strings.TrimSuffix(d.url, "/"))
+	return d.getDirectoryScope(scopeSeries, parent+storeurl.MaskNumbers(name))
+}
+
 func (s scope) selectWithdrawals() scope {
 	s.isWithdrawal = true
 	return s
@@ -163,6 +172,21 @@ func (d *delivery) hasSameSource(other *delivery) bool { return d.sourceURL == o
 
 func (d *delivery) hasSameSourceSeries(other *delivery) bool {
 	return d.sourceSeries == other.sourceSeries
+}
+
+// hasNestedSource reports whether the source of one delivery equals or contains that of the other.
+func (d *delivery) hasNestedSource(other *delivery) bool {
+	_, isInside := storeurl.CutLocation(d.sourceURL, other.sourceURL)
+	_, isOutside := storeurl.CutLocation(other.sourceURL, d.sourceURL)
+	return isInside || isOutside
+}
+
+func (d *delivery) hasRelatedSource(other *delivery) bool {
+	return d.hasSameSourceSeries(other) || d.hasNestedSource(other)
+}
+
+func (d *delivery) hasSameFilter(other *delivery) bool {
+	return d.filter.GetKey() == other.filter.GetKey()
 }
 
 func matchAnyDelivery(*delivery) bool { return true }
@@ -193,9 +217,11 @@ func NewRecipients(
 	}
 	var all []*delivery
 	for _, known := range findRepetitions(summaries) {
-		d := r.describeDestination(known.last, known.index)
-		d.firstTime = known.first.Job.SubmitTime.AsTime()
-		all = append(all, d)
+		for _, last := range known.lastChange {
+			d := r.describeDestination(last.record, last.index)
+			d.firstTime = known.first.Job.SubmitTime.AsTime()
+			all = append(all, d)
+		}
 	}
 	for id := range r.liveJobs {
 		r.ReleaseJob(id)
@@ -264,7 +290,7 @@ func (r *Recipients) addDelivery(d *delivery) {
 	if d.deletesExcluded() {
 		r.lastWithdrawalTime = d.getTime()
 	}
-	scopes := []scope{d.getLocationScope(), d.getMappingScope()}
+	scopes := []scope{d.getLocationScope(), d.getMappingScope(), d.getSeriesScope()}
 	if d.location.Partner != "" {
 		scopes = append(scopes, d.getPartnerScope())
 	}
@@ -318,8 +344,8 @@ func (r *Recipients) findLast(s scope, isMatch func(*delivery) bool) *delivery {
 	return nil
 }
 
-// compactLists removes each delivery that is not binding, or that an admitted one with the same location, partner and
-// source follows. A job that resends withdrawn keys does not replace a withdrawal.
+// compactLists removes each delivery that is not binding. Of the admitted ones with the same location, partner and source,
+// it keeps those of selectLastChange. A job that resends withdrawn keys does not replace a withdrawal.
 func (r *Recipients) compactLists() {
 	type variant struct {
 		url, endpoint, partner, sourceURL string
@@ -328,26 +354,39 @@ func (r *Recipients) compactLists() {
 	r.entryCount = 0
 	clear(r.filters)
 	for s, list := range r.deliveries {
-		isReplaced := map[variant]bool{}
-		var kept []*delivery
-		for _, d := range slices.Backward(list) {
-			v := variant{
-				d.location.Url,
-				d.location.Endpoint,
-				d.location.Partner,
-				d.sourceURL,
-				s.isWithdrawal && d.deletesExcluded(),
-			}
-			if r.isBinding(d) && !isReplaced[v] {
-				kept, isReplaced[v] = append(kept, d), IsAdmitted(d.job.record)
-				r.filters[d.filter.GetKey()] = d.filter
+		admitted, isKept := map[variant][]*delivery{}, map[*delivery]bool{}
+		for d := range r.iterateNewestFirst(s) {
+			isDeletion := s.isWithdrawal && d.deletesExcluded()
+			v := variant{d.location.Url, d.location.Endpoint, d.location.Partner, d.sourceURL, isDeletion}
+			if IsAdmitted(d.job.record) {
+				admitted[v] = append(admitted[v], d)
+			} else {
+				isKept[d] = len(admitted[v]) == 0
 			}
 		}
-		slices.Reverse(kept)
+		for _, newestFirst := range admitted {
+			for _, d := range selectLastChange(newestFirst, (*delivery).hasSameFilter) {
+				isKept[d] = true
+			}
+		}
+		kept := slices.Clone(slices.DeleteFunc(list, func(d *delivery) bool { return !isKept[d] }))
+		for _, d := range kept {
+			r.filters[d.filter.GetKey()] = d.filter
+		}
 		r.entryCount += len(kept)
 		if r.deliveries[s] = kept; len(kept) == 0 {
 			delete(r.deliveries, s)
 		}
 	}
 	r.compactedCount = r.entryCount
+}
+
+// selectLastChange returns the first element of newestFirst, and then the two between which the filter last changed, the
+// newer first. It omits those two if the filter never changed.
+func selectLastChange[T any](newestFirst []T, haveSameFilter func(a, b T) bool) []T {
+	index := slices.IndexFunc(newestFirst, func(element T) bool { return !haveSameFilter(newestFirst[0], element) })
+	if index < 0 {
+		return []T{newestFirst[0]}
+	}
+	return []T{newestFirst[0], newestFirst[index-1], newestFirst[index]}
 }

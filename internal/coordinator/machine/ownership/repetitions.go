@@ -9,19 +9,36 @@ import (
 )
 
 // A repetition is the deliveries of finished jobs that differ in nothing but their rules, as a watch's do. Recipients
-// depends only on the first and the last.
+// depends only on the first, the last, and the last change of the filter.
 type repetition struct {
-	first, last *wire.JobRecord
-	// index is that of the destination in last.
-	index int
+	first *wire.JobRecord
+	// lastChange is the result of selectLastChange, without duplicates.
+	lastChange []jobDestination
 }
 
-func findRepetitions(summaries iter.Seq[*wire.JobRecord]) (repetitions []*repetition) {
+// A jobDestination is the destination at index in the spec of record.
+type jobDestination struct {
+	record *wire.JobRecord
+	index  int
+}
+
+func (d jobDestination) getRules() []*hopcopyv1.FilterRule {
+	return d.record.Job.Spec.Destinations[d.index].Rules
+}
+
+func (d jobDestination) hasSameFilter(other jobDestination) bool {
+	return slices.EqualFunc(d.getRules(), other.getRules(), func(a, b *hopcopyv1.FilterRule) bool {
+		return a.GetGlob() == b.GetGlob() && a.GetExclude() == b.GetExclude()
+	})
+}
+
+func findRepetitions(summaries iter.Seq[*wire.JobRecord]) (repetitions []repetition) {
 	type target struct {
 		sourceURL, region, url, endpoint, partner string
 		deletesExcluded, resendsWithdrawn         bool
 	}
-	repetitionsByTarget := map[target]*repetition{}
+	var targets []target
+	destinationsByTarget := map[target][]jobDestination{}
 	for summary := range summaries {
 		spec := summary.Job.Spec
 		if spec.GetDryRun() || !IsAdmitted(summary) {
@@ -32,16 +49,20 @@ func findRepetitions(summaries iter.Seq[*wire.JobRecord]) (repetitions []*repeti
 				spec.GetSource().GetUrl(), destination.GetDeclaredRegion(), destination.Url, destination.Endpoint,
 				destination.Partner, spec.GetSelection().GetDeleteExcluded(), destination.ResendsWithdrawn,
 			}
-			switch known := repetitionsByTarget[t]; {
-			case known == nil:
-				repetitionsByTarget[t] = &repetition{summary, summary, index}
-				repetitions = append(repetitions, repetitionsByTarget[t])
-			case hopcopyv1.CompareSubmitOrder(summary.Job, known.last.Job) > 0:
-				known.last, known.index = summary, index
-			case hopcopyv1.CompareSubmitOrder(summary.Job, known.first.Job) < 0:
-				known.first = summary
+			if destinationsByTarget[t] == nil {
+				targets = append(targets, t)
 			}
+			destinationsByTarget[t] = append(destinationsByTarget[t], jobDestination{summary, index})
 		}
+	}
+	for _, t := range targets {
+		list := destinationsByTarget[t]
+		slices.SortFunc(
+			list,
+			func(a, b jobDestination) int { return hopcopyv1.CompareSubmitOrder(b.record.Job, a.record.Job) },
+		)
+		lastChange := slices.Compact(selectLastChange(list, jobDestination.hasSameFilter))
+		repetitions = append(repetitions, repetition{list[len(list)-1].record, lastChange})
 	}
 	return repetitions
 }
@@ -50,7 +71,10 @@ func findRepetitions(summaries iter.Seq[*wire.JobRecord]) (repetitions []*repeti
 func OmitRepetitions(summaries []*wire.JobRecord) []*wire.JobRecord {
 	isNeeded := map[*wire.JobRecord]bool{}
 	for _, known := range findRepetitions(slices.Values(summaries)) {
-		isNeeded[known.first], isNeeded[known.last] = true, true
+		isNeeded[known.first] = true
+		for _, last := range known.lastChange {
+			isNeeded[last.record] = true
+		}
 	}
 	return slices.DeleteFunc(slices.Clone(summaries), func(summary *wire.JobRecord) bool { return !isNeeded[summary] })
 }

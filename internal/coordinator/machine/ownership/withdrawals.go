@@ -72,24 +72,28 @@ func (r *Recipients) listWithdrawalChecks(spec *hopcopyv1.JobSpec) (checks []wit
 	return checks
 }
 
-// checkRelatedScopes applies the withdrawals above and below the destination, and those of its partner, its mapping and
-// its siblings. The last two do not relate two partners with different names.
+// checkRelatedScopes applies the withdrawals above and below the destination, and those of its partner, its mapping, its
+// series and its siblings. The last three do not relate two partners with different names.
 func (c withdrawalCheck) checkRelatedScopes() error {
 	d := c.destination
 	mayShareRecipient := func(other *delivery) bool {
 		partner, otherPartner := d.location.Partner, other.location.Partner
 		return (partner == "" || otherPartner == "" || partner == otherPartner) && d.mayShareServer(other)
 	}
-	err := cmp.Or(
-		c.checkScope(d.getPartnerScope(), func(*delivery) bool { return true }),
-		c.checkScope(d.getMappingScope(), mayShareRecipient),
-	)
 	// A sibling that had a delivery before the withdrawal, or that shares a job with its root, is another recipient.
-	last := c.findLast(d.getLocationScope(), d.mayShareServer)
-	err = cmp.Or(err, c.checkScope(d.getSiblingScope(), func(sibling *delivery) bool {
-		return (last == nil || last.firstTime.After(sibling.getTime())) && mayShareRecipient(sibling) &&
-			!c.list.hasLocation(sibling)
-	}))
+	isFollowedSibling := func(sibling *delivery) bool {
+		return !c.precedesWithdrawal(sibling) && mayShareRecipient(sibling) && !c.list.hasLocation(sibling)
+	}
+	err := cmp.Or(
+		c.checkScope(d.getPartnerScope(), matchAnyDelivery),
+		c.checkScope(d.getMappingScope(), mayShareRecipient),
+		c.checkScope(d.getSeriesScope(), isFollowedSibling),
+	)
+	// So is another series, if that of d has a withdrawal of its own.
+	isOwnWithdrawal := func(member *delivery) bool { return member.deletesExcluded() && mayShareRecipient(member) }
+	if c.findLast(d.getSeriesScope().selectWithdrawals(), isOwnWithdrawal) == nil {
+		err = cmp.Or(err, c.checkScope(d.getSiblingScope(), isFollowedSibling))
+	}
 	for _, ancestor := range d.listAncestors() {
 		err = cmp.Or(err, c.checkScope(d.getDirectoryScope(scopeLocation, ancestor), d.mayShareServer))
 	}
@@ -102,9 +106,23 @@ func (c withdrawalCheck) checkRelatedScopes() error {
 	return err
 }
 
-// checkScope applies the last withdrawal of s for which isMatch holds. The rules of the last job that has since resent
-// withdrawn keys are accepted too.
+// precedesWithdrawal reports whether the first job to the destination's location was not later than that of d.
+func (c withdrawalCheck) precedesWithdrawal(d *delivery) bool {
+	last := c.findLast(c.destination.getLocationScope(), c.destination.mayShareServer)
+	return last != nil && !last.firstTime.After(d.getTime())
+}
+
+// checkScope applies the last withdrawal of s for which isMatch holds, and the last such one from a related source, which
+// no job from another source can therefore hide.
 func (c withdrawalCheck) checkScope(s scope, isMatch func(*delivery) bool) error {
+	return cmp.Or(c.checkLastWithdrawal(s, isMatch), c.checkLastWithdrawal(s, func(d *delivery) bool {
+		return c.destination.hasRelatedSource(d) && isMatch(d)
+	}))
+}
+
+// checkLastWithdrawal applies the last withdrawal of s for which isMatch holds. The rules of the last job that has since
+// resent withdrawn keys are accepted too.
+func (c withdrawalCheck) checkLastWithdrawal(s scope, isMatch func(*delivery) bool) error {
 	var resend *delivery
 	for d := range c.iterateNewestFirst(s.selectWithdrawals()) {
 		switch {
@@ -122,6 +140,23 @@ func (c withdrawalCheck) checkScope(s scope, isMatch func(*delivery) bool) error
 	return nil
 }
 
+// isSeparateCopy reports whether the destination, which is disjoint from that of d, receives other data than the --include
+// and --exclude globs of d were written for. In doubt it is false, as for a new destination of the same partner or mapping.
+func (c withdrawalCheck) isSeparateCopy(d *delivery) bool {
+	own := c.destination
+	switch {
+	case own.hasNestedSource(d):
+		return false
+	case own.hasSameSourceSeries(d): // Numbered mirrors differ from earlier weeks only by their own withdrawals.
+		return c.findLast(own.getLocationScope().selectWithdrawals(), func(mirror *delivery) bool {
+			return mirror.getTime().Before(d.getTime()) && IsAdmitted(mirror.job.record) && own.mayShareServer(mirror)
+		}) != nil
+	}
+	isSamePartner := own.location.Partner != "" && own.location.Partner == d.location.Partner
+	return c.precedesWithdrawal(d) ||
+		!isSamePartner && own.getMappingScope() != d.getMappingScope() && own.getSeriesScope() != d.getSeriesScope()
+}
+
 // checkRules takes two roots of which neither contains the other for the same directory in different weeks.
 func (c withdrawalCheck) checkRules(d *delivery) error {
 	url, otherURL := c.destination.location.Url, d.location.Url
@@ -133,5 +168,8 @@ func (c withdrawalCheck) checkRules(d *delivery) error {
 		rootPrefix = ""
 	}
 	withdrawal := selection.NewWithdrawal(d.job.id, d.getTime(), d.withdrawalSpec, d.index)
+	if !isNested && c.isSeparateCopy(d) {
+		withdrawal.JobRules = nil // The destination's filter describes the recipient, and still binds.
+	}
 	return withdrawal.CheckRules(c.spec, c.destination.index, rootPrefix)
 }
