@@ -34,8 +34,8 @@ type MetadataReplacer interface {
 // LateRequestChecker is implemented by a Store whose fence may fail to revoke a request.
 type LateRequestChecker interface {
 	// CheckLateRequests returns ErrOutage while an unanswered request can still replace or delete an object whose key
-	// starts with prefix. It returns ErrChanged once it has prevented that by changing the object's version.
-	CheckLateRequests(ctx context.Context, prefix string) error
+	// isSelected accepts. It returns ErrChanged once it has prevented that by changing the object's version.
+	CheckLateRequests(ctx context.Context, isSelected func(key string) bool) error
 }
 
 // ClaimTimeSetter is implemented by a Writer that recognizes another gateway's write of an object by its time.

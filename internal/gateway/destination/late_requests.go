@@ -3,6 +3,7 @@ package destination
 import (
 	"context"
 	"errors"
+	"strings"
 
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/gateway/outcome"
@@ -10,7 +11,7 @@ import (
 )
 
 // checkLateRequests returns store.ErrOutage while an unanswered request of a job into this root, or into one above or
-// below it, can change an object of the destination.
+// below it, can change an object in the job's directories.
 func (f *finisher) checkLateRequests(ctx context.Context) error {
 	target, err := f.config.GetStore() // The fence of f.target hides the store's optional interfaces.
 	checker, isChecker := target.(store.LateRequestChecker)
@@ -22,7 +23,7 @@ func (f *finisher) checkLateRequests(ctx context.Context) error {
 	}
 	var nested []otherRoot
 	err = pipeline.RunTogether(
-		func() error { return classifyRewrite(checker.CheckLateRequests(ctx, "")) },
+		func() error { return classifyRewrite(checker.CheckLateRequests(ctx, f.policy.Directories.ContainsKey)) },
 		func() error { return checkRoots(f.listEnclosingRoots()) },
 		func() error { return f.readEnclosingMarkers(ctx) }, // Its latency would otherwise follow the marker.
 		func() (err error) {
@@ -39,7 +40,10 @@ func (f *finisher) checkOtherLateRequests(ctx context.Context, root otherRoot) e
 	var checkErr error
 	err := f.useOtherRoot(ctx, root, func(opened store.Store) error {
 		if checker, isChecker := opened.(store.LateRequestChecker); isChecker {
-			checkErr = checker.CheckLateRequests(ctx, root.addedPrefix)
+			checkErr = checker.CheckLateRequests(ctx, func(key string) bool {
+				relativeKey, isBelow := strings.CutPrefix(key, root.addedPrefix)
+				return isBelow && f.policy.Directories.ContainsKey(root.removedPrefix+relativeKey)
+			})
 		}
 		return checkErr
 	})

@@ -9,7 +9,6 @@ import (
 	"maps"
 	"path"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -38,7 +37,8 @@ func (r *writerRegistry) recordUnrevoked(ctx context.Context, recordName string,
 }
 
 // readUnrevoked returns the unexpired requests by key, and deletes the other records.
-func (r *writerRegistry) readUnrevoked(ctx context.Context, prefix string) (map[string]*lateRequests, error) {
+func (r *writerRegistry) readUnrevoked(ctx context.Context, isSelected func(key string) bool,
+) (map[string]*lateRequests, error) {
 	requestsByKey := map[string]*lateRequests{}
 	err := r.metadata.streamMetadataNames(unrevokedDirectory)(ctx, func(name string) error {
 		record, err := r.readRecord(ctx, name)
@@ -50,7 +50,7 @@ func (r *writerRegistry) readUnrevoked(ctx context.Context, prefix string) (map[
 			return nil
 		}
 		for _, recorded := range record.Replacements {
-			if !strings.HasPrefix(recorded.Key, prefix) {
+			if !isSelected(recorded.Key) {
 				continue
 			}
 			if requestsByKey[recorded.Key] == nil {
@@ -74,8 +74,8 @@ type lateRequests struct {
 }
 
 // CheckLateRequests implements store.LateRequestChecker.
-func (r *writerRegistry) CheckLateRequests(ctx context.Context, prefix string) error {
-	requestsByKey, err := r.readUnrevoked(ctx, prefix)
+func (r *writerRegistry) CheckLateRequests(ctx context.Context, isSelected func(key string) bool) error {
+	requestsByKey, err := r.readUnrevoked(ctx, isSelected)
 	if err != nil {
 		return err
 	}
