@@ -8,3 +8,4 @@
 - **Cost.** At such a destination, one lookup for each new key, and in a bucket one list request for each directory of a batch.
 - **What remains.** A key that sorts before a nested root's `.hopcopy/` is missed if an inventory page ends between the two. The claims of another root's canceled job are not read.
 - **Test.** `taken-copy-of-another-root-is-not-sent-again.history`.
+- **Regression.** This fix caused [bug 633](bug-633-deleted-copy-counts-as-taken.md).

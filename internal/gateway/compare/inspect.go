@@ -37,6 +37,8 @@ type inspection struct {
 	needsEvidence bool
 	// hasEditedAttributes means that object has the bytes of a record, but not its attributes.
 	hasEditedAttributes bool
+	// hasOtherReceipt means that stored is from a root above or below the destination.
+	hasOtherReceipt bool
 }
 
 // InspectObjects describes the objects under the requested keys, from their receipts or by hashing them in place.
@@ -82,6 +84,9 @@ func (r *InventoryServer) InspectEntries(ctx context.Context, entries []manifest
 	}
 	if err == nil && request.GetLayout() == nil {
 		err = r.applyOtherConsumptions(ctx, found)
+	}
+	if err == nil {
+		err = r.applyDeletions(ctx, found)
 	}
 	if err == nil {
 		err = r.applyEvidence(ctx, found, request)

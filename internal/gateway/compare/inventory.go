@@ -173,6 +173,9 @@ func (r *inventoryReader) matchObject(object *store.Object, source fingerprint,
 	if stored.provenance != 0 {
 		facts.Provenance = flags.decodeFacts().Provenance
 	}
+	if flags&flagConsumed != 0 && (r.page.HasOtherRoots || precedesNestedMetadata(object.Key)) {
+		return facts, false, nil // Only an inspection finds a deletion by a job of another root.
+	}
 	// A directory's version covers neither its mode nor its time, which only an inspection compares.
 	if stored == source && stored.provenance != 0 && object.Kind != store.KindDirectory && flags&flagNeedsReceipt == 0 {
 		// Another source's receipt needs a successor, with the checksum that an inspection returns.

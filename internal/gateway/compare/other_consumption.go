@@ -3,9 +3,12 @@ package compare
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/hopcopy/hopcopy/internal/job/decision"
+	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
+	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
 // applyOtherConsumptions is applyConsumption for the receipts of the roots above and below the destination, where they
@@ -33,7 +36,7 @@ func (r *InventoryServer) applyOtherConsumptions(ctx context.Context, inspection
 			}
 		}
 		if i.stored != own {
-			adopted = append(adopted, i)
+			adopted, i.hasOtherReceipt = append(adopted, i), true
 		}
 	}
 	return r.visitInspections(ctx, adopted, func(i *inspection, ctx context.Context) error {
@@ -41,4 +44,45 @@ func (r *InventoryServer) applyOtherConsumptions(ctx context.Context, inspection
 		i.result.NeedsReceipt = true
 		return err
 	})
+}
+
+// applyDeletions makes each consumed copy absent that a job of any root may have deleted since its receipt.
+func (r *InventoryServer) applyDeletions(ctx context.Context, inspections []*inspection) error {
+	consumed := slices.DeleteFunc(
+		slices.Clone(inspections),
+		func(i *inspection) bool { return i.copy != decision.CopyConsumed },
+	)
+	if len(consumed) == 0 || r.policy.FindOtherDeletions == nil {
+		return nil
+	}
+	keys := listKeys(consumed)
+	deletions, err := r.policy.FindOtherDeletions(ctx, keys)
+	if err != nil {
+		return err
+	}
+	ownDeletions := make([]receipt.Receipt, len(keys))
+	if slices.ContainsFunc(consumed, func(i *inspection) bool { return i.hasOtherReceipt }) {
+		if ownDeletions, err = receipt.LookupDeletions(ctx, r.destination, keys); err != nil {
+			return err
+		}
+	}
+	for index, i := range consumed {
+		mayFollow := func(deletion receipt.Receipt) bool { return deletion.MayFollow(&i.stored) }
+		if mayFollow(ownDeletions[index]) || slices.ContainsFunc(deletions[index], mayFollow) {
+			*i.result = wire.InspectedObject{Index: i.result.Index, StagedExtents: i.result.StagedExtents}
+			*i = inspection{InventoryServer: r, entry: i.entry, result: i.result, copy: decision.CopyAbsent}
+		}
+	}
+	return nil
+}
+
+// precedesNestedMetadata reports whether key sorts before the metadata directory of one of its parents. Its inventory
+// page may then end before the listing has met that nested root.
+func precedesNestedMetadata(key string) bool {
+	for _, rest, hasParent := strings.Cut(key, "/"); hasParent; _, rest, hasParent = strings.Cut(rest, "/") {
+		if rest < store.MetadataDirectory+"0" {
+			return true
+		}
+	}
+	return false
 }

@@ -130,6 +130,7 @@ func New(config Config) (*Destination, error) {
 	d.policy.CheckNestedOwner = d.resolveNestedOwner
 	d.policy.CheckNestedFilter = d.inspectSubdirectory
 	d.policy.FindOtherReceipts = d.findOtherReceipts
+	d.policy.FindOtherDeletions = d.findOtherDeletions
 	return d, nil
 }
 

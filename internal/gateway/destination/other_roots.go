@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -23,6 +24,54 @@ import (
 // findOtherReceipts implements compare.Policy.FindOtherReceipts. keys ascend.
 func (d *Destination) findOtherReceipts(ctx context.Context, keys []string) ([][]receipt.Receipt, error) {
 	found := make([][]receipt.Receipt, len(keys))
+	return found, d.visitOtherRoots(keys, func(root otherRoot, start, end int) error {
+		return d.addOtherReceipts(ctx, root, keys[start:end], found[start:end])
+	})
+}
+
+// findOtherDeletions implements compare.Policy.FindOtherDeletions. keys ascend.
+func (d *Destination) findOtherDeletions(ctx context.Context, keys []string) ([][]receipt.Receipt, error) {
+	found := make([][]receipt.Receipt, len(keys))
+	return found, d.visitOtherRoots(keys, func(root otherRoot, start, end int) error {
+		deletions, err := d.lookUpInRoot(ctx, root, keys[start:end], receipt.LookupDeletions)
+		for i, deletion := range deletions {
+			if deletion.Key != "" {
+				found[start+i] = append(found[start+i], deletion)
+			}
+		}
+		return err
+	})
+}
+
+// removeOtherClaims precedes the deletions among entries. A claim in the root whose job wrote such a copy would show it
+// as consumed. receipts is indexed like entries.
+func (d *Destination) removeOtherClaims(
+	ctx context.Context,
+	entries []manifest.Entry,
+	receipts []receipt.Receipt,
+) error {
+	var keys []string
+	for i := range entries {
+		isWrittenHere := d.policy.HasOwnReceipt(&receipts[i]) && receipts[i].Flags&receipt.FlagAdopted == 0
+		if entries[i].Decisions[0].Action == decision.Delete && !isWrittenHere {
+			keys = append(keys, entries[i].Key)
+		}
+	}
+	if len(keys) == 0 {
+		return nil
+	}
+	return d.visitOtherRoots(keys, func(root otherRoot, start, end int) error {
+		return d.useOtherRoot(ctx, root, func(opened store.Store) error {
+			if remover, isSupported := opened.(store.ClaimRemover); isSupported {
+				return remover.RemoveClaims(ctx, root.convertKeys(keys[start:end]))
+			}
+			return nil
+		})
+	})
+}
+
+// visitOtherRoots calls visit for each directory that may have been the root of a job for keys[start:end].
+func (d *Destination) visitOtherRoots(keys []string, visit func(root otherRoot, start, end int) error) error {
 	url := d.config.getLocation().GetUrl()
 	sourcePath, _ := storeurl.GetDirectory(d.config.Assignment.GetSpec().GetSource().GetUrl())
 	sourcePath = strings.TrimSuffix(sourcePath, "/") + "/"
@@ -30,8 +79,8 @@ func (d *Destination) findOtherReceipts(ctx context.Context, keys []string) ([][
 		prefix, _ := storeurl.CutLocation(ancestor, url)
 		if sourceRoot, hasSuffix := strings.CutSuffix(sourcePath, "/"+prefix); hasSuffix || d.policy.DeletesExcluded {
 			root := otherRoot{url: ancestor, sourceURL: sourceRoot, addedPrefix: prefix, hasOtherSource: !hasSuffix}
-			if err := d.addOtherReceipts(ctx, root, keys, found); err != nil {
-				return nil, err
+			if err := visit(root, 0, len(keys)); err != nil {
+				return err
 			}
 		}
 	}
@@ -46,12 +95,12 @@ func (d *Destination) findOtherReceipts(ctx context.Context, keys []string) ([][
 				url: strings.TrimSuffix(path, "/") + "/" + strings.TrimSuffix(prefix, "/"), sourceURL: sourcePath + prefix,
 				removedPrefix: prefix,
 			}
-			if err := d.addOtherReceipts(ctx, root, keys[start:end], found[start:end]); err != nil {
-				return nil, err
+			if err := visit(root, start, end); err != nil {
+				return err
 			}
 		}
 	}
-	return found, nil
+	return nil
 }
 
 // An otherRoot is a directory above or below the destination, and the source of a job that corresponds to this one.
@@ -62,17 +111,21 @@ type otherRoot struct {
 	hasOtherSource bool
 }
 
-// addOtherReceipts appends to found, which is indexed like keys. It ignores a root that denies access.
+// convertKeys returns the keys that root has for keys, which start with its removedPrefix.
+func (r otherRoot) convertKeys(keys []string) []string {
+	converted := make([]string, len(keys))
+	for i, key := range keys {
+		converted[i] = r.addedPrefix + key[len(r.removedPrefix):]
+	}
+	return converted
+}
+
+// addOtherReceipts appends to found, which is indexed like keys.
 func (d *Destination) addOtherReceipts(ctx context.Context, root otherRoot, keys []string, found [][]receipt.Receipt,
 ) error {
-	if d.policy.HasDirectoryModes {
-		if _, err := os.Lstat(filepath.Join(root.url, store.MetadataDirectory)); err != nil {
-			return ctx.Err()
-		}
-	}
-	receipts, err := d.lookUpInRoot(ctx, root, keys)
-	if errors.Is(err, store.ErrOutage) || isInterrupted(ctx, err) {
-		return fmt.Errorf("read the receipts in %q: %w", root.url, err)
+	receipts, err := d.lookUpInRoot(ctx, root, keys, lookUpReceipts)
+	if len(receipts) == 0 {
+		return err
 	}
 	source := proto.CloneOf(d.config.Assignment.GetSpec().GetSource())
 	source.Url = root.sourceURL
@@ -90,19 +143,30 @@ func (d *Destination) addOtherReceipts(ctx context.Context, root otherRoot, keys
 	return nil
 }
 
-func (d *Destination) lookUpInRoot(ctx context.Context, root otherRoot, keys []string) ([]receipt.Receipt, error) {
+// lookUpInRoot returns the result of lookUp for keys, converted to those of root. It ignores a root that denies access.
+func (d *Destination) lookUpInRoot(ctx context.Context, root otherRoot, keys []string,
+	lookUp func(context.Context, store.Metadata, []string) ([]receipt.Receipt, error),
+) (receipts []receipt.Receipt, _ error) {
+	if d.policy.HasDirectoryModes {
+		if _, err := os.Lstat(filepath.Join(root.url, store.MetadataDirectory)); err != nil {
+			return nil, ctx.Err()
+		}
+	}
 	opened, err := d.config.OpenAncestor(ctx, root.url)
+	if err == nil {
+		defer opened.Close()
+		receipts, err = lookUp(ctx, opened, root.convertKeys(keys))
+	}
+	if errors.Is(err, store.ErrOutage) || isInterrupted(ctx, err) {
+		return nil, fmt.Errorf("read the receipts in %q: %w", root.url, err)
+	}
+	return receipts, nil
+}
+
+func lookUpReceipts(ctx context.Context, destination store.Metadata, keys []string) ([]receipt.Receipt, error) {
+	table, err := receipt.OpenTable(ctx, destination)
 	if err != nil {
 		return nil, err
 	}
-	defer opened.Close()
-	table, err := receipt.OpenTable(ctx, opened)
-	if err != nil {
-		return nil, err
-	}
-	converted := make([]string, len(keys))
-	for i, key := range keys {
-		converted[i] = root.addedPrefix + key[len(root.removedPrefix):]
-	}
-	return table.LookupKeys(ctx, converted)
+	return table.LookupKeys(ctx, keys)
 }

@@ -57,10 +57,7 @@ func (d *Destination) retireReceipts(ctx context.Context, target store.Store, pa
 		if err := d.protectDirectories(ctx, target, pass, &r, segment); err != nil {
 			return err
 		}
-		if err := d.recoverReceipts(ctx, target, id, segment.Entries, receipts); err != nil {
-			return err
-		}
-		if err := r.recordDeletions(ctx, id, segment.Entries, receipts); err != nil {
+		if err := d.prepareDeletions(ctx, target, r, id, segment.Entries, receipts); err != nil {
 			return err
 		}
 		if err := d.disownWithdrawals(ctx, target, receipts); err != nil {
@@ -99,6 +96,19 @@ func (d *Destination) retireReceipts(ctx context.Context, target store.Store, pa
 		}
 		return receipt.WriteFile(ctx, r.target, id, dropEmptyReceipts(receipts))
 	})
+}
+
+// prepareDeletions leaves no evidence by which a later job would count a deleted copy as consumed.
+func (d *Destination) prepareDeletions(ctx context.Context, target store.Store, r receiptUpdater, id receipt.FileID,
+	entries []manifest.Entry, receipts []receipt.Receipt,
+) error {
+	if err := d.removeOtherClaims(ctx, entries, receipts); err != nil {
+		return err
+	}
+	if err := d.recoverReceipts(ctx, target, id, entries, receipts); err != nil {
+		return err
+	}
+	return r.recordDeletions(ctx, id, entries, receipts)
 }
 
 // recoverReceipts fills the element of receipts for each removed copy that a job from this source wrote without one.

@@ -59,3 +59,47 @@ func resolveFileDeletions(ctx context.Context, destination store.Store, name str
 	}
 	return writeReceipts(ctx, destination, name, slices.DeleteFunc(receipts, func(r Receipt) bool { return r.Key == "" }))
 }
+
+// LookupDeletions returns, for each of keys, the receipt of a deletion that a job has made or begun, or a zero one if
+// there is none or a delivery has followed it. It reads the delivery records for a key without a receipt, because
+// compaction drops tombstones. keys ascend.
+func LookupDeletions(ctx context.Context, destination store.Metadata, keys []string) ([]Receipt, error) {
+	table, err := OpenTable(ctx, destination)
+	if err != nil {
+		return nil, err
+	}
+	deletions, err := table.LookupKeys(ctx, keys)
+	if err != nil {
+		return nil, err
+	}
+	var unknownKeys []string
+	var unknownIndexes []int
+	for i := range deletions {
+		if deletions[i].Key == "" {
+			unknownKeys, unknownIndexes = append(unknownKeys, keys[i]), append(unknownIndexes, i)
+		} else if deletions[i].State != StateDeleted && deletions[i].Flags&FlagDeleting == 0 {
+			deletions[i] = Receipt{}
+		}
+	}
+	if len(unknownKeys) == 0 {
+		return deletions, nil
+	}
+	records, err := openFiles(ctx, destination, listRecordFiles(destination, deliveryDirectory))
+	if err != nil {
+		return nil, err
+	}
+	_, err = records.LookupMatches(ctx, unknownKeys, func(i int, stored *Receipt) bool {
+		if newest := &deletions[unknownIndexes[i]]; stored.State == StateDeleted && stored.UnixSeconds >= newest.UnixSeconds {
+			*newest = stored.cloneStrings()
+		}
+		return false
+	})
+	return deletions, err
+}
+
+// MayFollow reports whether r, a result of LookupDeletions, may concern the copy of delivered, a receipt of any root.
+// A deletion that has only begun has the time of its copy's verification.
+func (r *Receipt) MayFollow(delivered *Receipt) bool {
+	return r.Key != "" && (r.UnixSeconds >= delivered.UnixSeconds ||
+		!r.State.IsTombstone() && r.DestinationVersion == delivered.DestinationVersion)
+}

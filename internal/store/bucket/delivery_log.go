@@ -129,14 +129,27 @@ func (w *writer) findClaims(ctx context.Context) (bool, error) {
 	w.claimSearch.Lock()
 	defer w.claimSearch.Unlock()
 	if w.hasClaims == nil {
-		page, err := w.root.client.ListPage(ctx,
-			ListRequest{Prefix: w.root.getMetadataPrefix() + store.PublicationDirectory + "/"})
+		hasClaims, err := w.root.hasClaims(ctx)
 		if err != nil {
 			return false, err
 		}
-		w.hasClaims = new(len(page.Objects) > 0 || page.NextToken != "")
+		w.hasClaims = &hasClaims
 	}
 	return *w.hasClaims, nil
+}
+
+func (r *root) hasClaims(ctx context.Context) (bool, error) {
+	page, err := r.client.ListPage(ctx, ListRequest{Prefix: r.getMetadataPrefix() + store.PublicationDirectory + "/"})
+	return len(page.Objects) > 0 || page.NextToken != "", err
+}
+
+// RemoveClaims implements store.ClaimRemover.
+func (s *Store) RemoveClaims(ctx context.Context, keys []string) error {
+	if hasClaims, err := s.root.hasClaims(ctx); !hasClaims || err != nil {
+		return err
+	}
+	return VisitConcurrently(ctx, keys,
+		func(ctx context.Context, key string) error { return s.deleteFile(ctx, formatClaimName(key)) })
 }
 
 // readDelivery returns the earlier attempt to publish the version of source or the content digest, once that has an

@@ -170,13 +170,31 @@ func (w *Writer) applyEarlierClaim(ctx context.Context, d *delivery, record *cla
 
 // removeClaims precedes the deletion of key, whose absence would otherwise mean that a consumer has taken it.
 func (w *Writer) removeClaims(key string) error {
+	return w.store.removeKeyClaims(key, w.removePath)
+}
+
+// RemoveClaims implements store.ClaimRemover.
+func (s *Store) RemoveClaims(ctx context.Context, keys []string) error {
+	remove := func(claimPath string) error {
+		return s.DeleteMetadata(ctx, strings.TrimPrefix(claimPath, metadataPrefix))
+	}
+	for _, key := range keys {
+		if err := s.removeKeyClaims(key, remove); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// removeKeyClaims calls remove for the path of each claim of key, the newest first.
+func (s *Store) removeKeyClaims(key string, remove func(claimPath string) error) error {
 	d := delivery{hash: hashKey(key)}
-	for w.store.readStatus(w.store.resolvePath(d.locateClaim()), &unix.Stat_t{}) == nil {
+	for s.readStatus(s.resolvePath(d.locateClaim()), &unix.Stat_t{}) == nil {
 		d.attemptIndex++
 	}
 	for d.attemptIndex > 0 {
 		d.attemptIndex--
-		if err := ignoreMissing(w.removePath(d.locateClaim())); err != nil {
+		if err := ignoreMissing(remove(d.locateClaim())); err != nil {
 			return err
 		}
 	}

@@ -157,7 +157,7 @@ func (t *target) mayHaveUnknownWrite() bool {
 
 // isConsumed reports whether an absent copy counts as a delivery of value.
 func (t *target) isConsumed(value Value) certainty {
-	if !t.job.DeliversOnce || t.copy.deletingRoot == t.root {
+	if !t.job.DeliversOnce || t.copy.deletingRoot != "" {
 		return no
 	}
 	if t.hasDelivery() && t.copy.delivery.Value == value && !t.isSentinel() && !t.mayHaveUnknownWrite() {
