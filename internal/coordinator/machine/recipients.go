@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"errors"
 	"fmt"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
@@ -24,7 +25,11 @@ func (c *cluster) checkFilters(spec *hopcopyv1.JobSpec) (wire.StopCause, error) 
 	if err := c.recipients.CheckWithdrawals(spec); err != nil {
 		return causeOther, err
 	}
-	return causeFilterChange, c.recipients.CheckFilters(spec)
+	err := c.recipients.CheckFilters(spec)
+	if _, isListConflict := errors.AsType[ownership.ListConflictError](err); isListConflict {
+		return causeFilterChange, err
+	}
+	return causeOther, err
 }
 
 // rejectWithdrawnKeys fails if a command would continue a job whose rules a later withdrawal has outdated.

@@ -1,6 +1,7 @@
 package machine_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"maps"
 	"os"
@@ -42,7 +43,7 @@ func (s *scenario) submitToPartner(size units.Bytes, partner, excludedGlob strin
 func (s *scenario) requirePartnersAreBound() {
 	job := s.WaitForJob(s.submitToPartner(units.GB, "seoul", "", false))
 	require.Contains(s.t, job.Reason, movedPartnerText)
-	require.Equal(s.t, "filter_change", job.StopCause)
+	require.Equal(s.t, "other", job.StopCause)
 	job = s.WaitForJob(s.submitToPartner(units.GB, "ghent", "", false))
 	require.Contains(s.t, job.Reason, withdrawnText)
 	s.RunFor(time.Second)
@@ -140,4 +141,17 @@ func TestWithdrawalStopsTheEarlierJobsThatCouldSendItsKeys(t *testing.T) {
 		require.ErrorIs(t, err, machine.ErrConflict)
 		require.ErrorContains(t, err, "excluded 'S2/'")
 	})
+}
+
+func TestLostFilterStopsAJobWithTheCauseThatEndsAWatch(t *testing.T) {
+	s := newBatchingScenario(t)
+	var sourceURL string
+	submitWithRules := func(rules ...*hopcopyv1.FilterRule) *hopcopyv1.Job {
+		return s.WaitForJob(s.submitOtherJob(units.GB, func(spec *hopcopyv1.JobSpec) {
+			sourceURL = cmp.Or(sourceURL, spec.Source.Url)
+			spec.Source.Url, spec.Destinations[0].Url, spec.Destinations[0].Rules = sourceURL, "/inbox", rules
+		}))
+	}
+	require.Equal(t, done, submitWithRules(&hopcopyv1.FilterRule{Glob: "S1/", Exclude: true}).State)
+	require.Equal(t, "filter_change", submitWithRules().StopCause)
 }

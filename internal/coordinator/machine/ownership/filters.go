@@ -44,7 +44,7 @@ func (l recipientList) hasRecipient(d *delivery) bool {
 }
 
 // CheckFilters returns a selection.MistakeError if a destination of the new job with spec has lost its filter, or has
-// that of another recipient. The omitted destinations count too, so no division of a job changes the result.
+// that of another recipient. A ListConflictError covers the omitted destinations too, so no division of a job avoids it.
 func (r *Recipients) CheckFilters(spec *hopcopyv1.JobSpec) error {
 	list := describeRecipients(spec)
 	for _, c := range list {
@@ -52,12 +52,20 @@ func (r *Recipients) CheckFilters(spec *hopcopyv1.JobSpec) error {
 			c.change = selection.CompareFilters(c.previous.filter, c.filter)
 		}
 	}
+	var firstErr error
 	for _, c := range list {
-		if last, err := r.checkFilter(c, list); err != nil {
-			return fmt.Errorf("destination %q follows job %s to %q: %w", c.location.Url, last.job.id, last.location.Url, err)
+		last, err := r.checkFilter(c, list)
+		if err == nil {
+			continue
+		}
+		err = fmt.Errorf("destination %q follows job %s to %q: %w", c.location.Url, last.job.id, last.location.Url, err)
+		if list.isListConflict(c, last) {
+			return ListConflictError{err}
+		} else if _, isOmitted := spec.GetOmittedDestinations()[uint32(c.index)]; !isOmitted {
+			firstErr = cmp.Or(firstErr, err)
 		}
 	}
-	return nil
+	return firstErr
 }
 
 // findPrevious returns the last delivery with the location or the mapping of d, or else with its partner, or else to a
