@@ -35,9 +35,14 @@ func (d *Destination) useSuspension(
 		return nil
 	}
 	return d.useOtherRoot(ctx, root, func(opened store.Store) error {
+		origin := d.writers.origin
+		selectionID := formatShortHash(fmt.Sprintf("%q %q %q", root.addedPrefix, root.removedPrefix, origin.SelectionID))
 		suspension := receipt.Suspension{
-			Root: opened, SourceID: sourceID,
-			HolderID: formatShortHash(fmt.Sprintf("%q %q %q", root.addedPrefix, root.removedPrefix, d.policy.Directories)),
+			Root: opened, SourceID: sourceID, HolderID: formatShortHash(fmt.Sprintf("%s %q", selectionID, origin.Directories)),
+			Directories: origin.Directories.AddPrefix(root.addedPrefix).RemovePrefix(root.removedPrefix),
+		}
+		if origin.SelectionID != "" {
+			suspension.SelectionID = selectionID
 		}
 		err := use(suspension, ctx)
 		if err != nil && !errors.Is(err, store.ErrOutage) && d.config.Warn != nil {
@@ -154,6 +159,9 @@ func (f *finisher) restoreOtherMarkers(ctx context.Context) error {
 	roots := slices.Concat(f.enclosingRoots, nested)
 	return pipeline.RunEach(ctx, pipeline.StreamSlice(roots), lookupConcurrency,
 		func(ctx context.Context, root otherRoot) error {
-			return f.useSuspension(ctx, root, receipt.Suspension.RestoreMarker)
+			return f.useSuspension(ctx, root, func(suspension receipt.Suspension, ctx context.Context) error {
+				suspension.DefersKeys = f.getCoverage() == receipt.DefersKeys
+				return suspension.RestoreMarker(ctx)
+			})
 		})
 }

@@ -78,6 +78,28 @@ func (d Directories) AddPrefix(prefix string) Directories {
 	return converted
 }
 
+// RemovePrefix returns the part of the range below the directory with prefix, in the keys of that directory.
+func (d Directories) RemovePrefix(prefix string) Directories {
+	if d.ContainsKey(prefix) {
+		return nil
+	}
+	converted := Directories{}
+	for _, directory := range d {
+		if suffix, isBelow := strings.CutPrefix(directory, prefix); isBelow {
+			converted = append(converted, suffix)
+		}
+	}
+	return converted
+}
+
+// RemoveCovered returns the range without the directories that are entirely in other.
+func (d Directories) RemoveCovered(other Directories) Directories {
+	if other.IsWholeRoot() {
+		return Directories{}
+	}
+	return slices.DeleteFunc(slices.Clone(d), other.ContainsKey)
+}
+
 // FindDirectoryEnd returns the first string that follows all keys below prefix, which ends in "/".
 func FindDirectoryEnd(prefix string) string { return strings.TrimSuffix(prefix, "/") + "0" }
 
