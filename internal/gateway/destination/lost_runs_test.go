@@ -2,6 +2,7 @@ package destination
 
 import (
 	"fmt"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -44,4 +45,35 @@ func TestMarkerShowsLostReceiptsUntilAJobForTheWholeRoot(t *testing.T) {
 		require.NoError(t, next.completeJob())
 		require.NotContains(t, next.readMarker().ReceiptFileCounts, lostRun)
 	}
+}
+
+// loseReceiptFile completes a job with one receipt file, deletes that, and returns the directory of its run.
+func (f *treeFixture) loseReceiptFile() string {
+	const lostRun = "receipts/0000000000000000001-000000-a-1.1"
+	g := f.startJob(treeJob{directories: []string{"run2"}})
+	g.writeObject("run2/key")
+	pass := &wire.Pass{Number: 1, StartUnixNanos: 1}
+	g.writeReceiptFile(pass, 0, "run2/", 1)
+	require.NoError(f.t, g.FinishJob(f.t.Context(), pass, &wire.FinishTask{Complete: true}))
+	require.NoError(f.t, g.target.DeleteMetadata(f.t.Context(), lostRun))
+	return lostRun
+}
+
+func TestMarkerShowsLostReceiptsAfterACanceledJob(t *testing.T) {
+	for subdirectory, key := range map[string]string{"": "run1/key", "run1": "key"} {
+		f := &treeFixture{t: t, root: t.TempDir()}
+		lostRun := f.loseReceiptFile()
+		f.cancelJob(treeJob{subdirectory: subdirectory}, key)
+		next := f.completeJob(treeJob{directories: []string{"run1"}}, "")
+		require.Equal(t, []string{lostRun}, next.readMarker().LostRuns, "subdirectory=%q", subdirectory)
+	}
+}
+
+func TestSavedFileCountsEndWithAJobForTheWholeRoot(t *testing.T) {
+	f, run1 := &treeFixture{t: t, root: t.TempDir()}, treeJob{directories: []string{"run1"}}
+	f.loseReceiptFile()
+	f.cancelJob(run1, "run1/key")
+	f.completeJob(treeJob{}, "")
+	require.NoError(t, os.Remove(f.locateMarker(""))) // Otherwise the next job replaces the saved counts.
+	require.Empty(t, f.completeJob(run1, "").readMarker().LostRuns)
 }

@@ -238,7 +238,7 @@ func (c *destinationLocker) checkNestedRanges(ctx context.Context, subdirectory 
 // gets none before the job is complete or has ended.
 func announceChange(ctx context.Context, target store.Store, writer store.MetadataWriter, owner *receipt.Owner) error {
 	if owner.Directories.IsWholeRoot() {
-		return receipt.DeleteMarker(ctx, writer)
+		return receipt.RetireMarker(ctx, target, writer)
 	}
 	if err := writer.WriteMetadata(ctx, buildFlag(owner, receipt.FlagWriting).FormatName(), nil); err != nil {
 		return err
@@ -247,13 +247,10 @@ func announceChange(ctx context.Context, target store.Store, writer store.Metada
 	if err == nil {
 		_, err = fenceClosers(ctx, target, claims)
 	}
-	if err == nil {
-		err = receipt.SaveFileCounts(ctx, target, writer)
-	}
 	if err != nil {
 		return err
 	}
-	return pipeline.RunTogether(func() error { return receipt.DeleteMarker(ctx, writer) },
+	return pipeline.RunTogether(func() error { return receipt.RetireMarker(ctx, target, writer) },
 		func() error { return store.DeleteMetadataFile(ctx, writer, receipt.FormatCompletionName(owner.Origin)) })
 }
 

@@ -203,6 +203,9 @@ func (f *finisher) recordCompletion(ctx context.Context) error {
 		return err
 	}
 	writes.Go(func() error { return f.writeSummary(ctx, &delivery) })
+	if f.writers.isWholeRoot() {
+		writes.Go(func() error { return receipt.DeleteSavedCounts(ctx, f.writer.Writer) })
+	}
 	if f.state.Compaction != nil {
 		if err := writes.Wait(); err != nil {
 			return err

@@ -75,8 +75,3 @@ func ReadCompletion(ctx context.Context, destination store.Metadata, origin Orig
 func ReadMarker(ctx context.Context, destination store.Metadata) (*Marker, error) {
 	return readDocument[Marker](ctx, destination, markerName)
 }
-
-// DeleteMarker deletes the completion marker, if there is one.
-func DeleteMarker(ctx context.Context, writer store.MetadataWriter) error {
-	return store.DeleteMetadataFile(ctx, writer, markerName)
-}

@@ -4,10 +4,12 @@ package receipt
 // that the previous marker had, until a job for the whole root has compared all keys.
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
 
+	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
@@ -38,14 +40,38 @@ func (s *savedFileCounts) findLostRuns(table *Table) map[string]int {
 	return lost
 }
 
-// SaveFileCounts precedes the deletion of the root's marker by a job for some directories.
-func SaveFileCounts(ctx context.Context, destination store.Metadata, writer store.MetadataWriter) error {
-	marker, err := ReadMarker(ctx, destination)
-	if isUndecodable(err) || store.IsObjectError(err) {
-		return nil
-	} else if marker == nil {
+// RetireMarker deletes the marker of the job's own root, also a suspended one, after it has saved the file counts.
+func RetireMarker(ctx context.Context, destination store.Metadata, writer store.MetadataWriter) error {
+	var marker, suspended *Marker
+	var deleteMarker store.PreparedChange
+	readInto := func(result **Marker, name string) func() error {
+		return func() (err error) {
+			if *result, err = readValidMarker(ctx, destination, name); store.IsObjectError(err) {
+				return nil
+			}
+			return err
+		}
+	}
+	err := pipeline.RunTogether(readInto(&marker, markerName), readInto(&suspended, suspendedMarkerName),
+		func() (err error) {
+			deleteMarker, err = store.GetPreparer(writer).PrepareFileDeletion(ctx, markerName)
+			return err
+		})
+	if last := cmp.Or(marker, suspended); last != nil && err == nil {
+		err = saveFileCounts(ctx, destination, writer, last)
+	}
+	if suspended != nil && err == nil {
+		err = writer.DeleteMetadata(ctx, SuspensionDirectory)
+	}
+	if err != nil {
 		return err
 	}
+	return deleteMarker(ctx)
+}
+
+func saveFileCounts(
+	ctx context.Context, destination store.Metadata, writer store.MetadataWriter, marker *Marker,
+) error {
 	table, err := OpenFileList(ctx, destination)
 	if err != nil {
 		return err
@@ -71,5 +97,10 @@ func WriteSharedMarker(ctx context.Context, writer store.MetadataWriter, marker 
 	if err := WriteMarker(ctx, writer, marker); err != nil {
 		return err
 	}
+	return DeleteSavedCounts(ctx, writer)
+}
+
+// DeleteSavedCounts requires that a marker has the counts, or that a job for the whole root has compared all keys.
+func DeleteSavedCounts(ctx context.Context, writer store.MetadataWriter) error {
 	return store.DeleteMetadataFile(ctx, writer, savedCountsName)
 }

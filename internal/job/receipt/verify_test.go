@@ -153,7 +153,7 @@ func TestVerifyIsIncompleteIfAJobStartsMeanwhile(t *testing.T) {
 			if completes {
 				return WriteMarker(t.Context(), unfencedWriter{destination}, Marker{Origin: Origin{JobID: "job-2"}, Objects: 1})
 			}
-			return DeleteMarker(t.Context(), unfencedWriter{destination})
+			return destination.DeleteMetadata(t.Context(), markerName)
 		})
 		require.NoError(t, err)
 		require.False(t, summary.IsComplete())
