@@ -54,6 +54,7 @@ Filters that share no rule with either earlier one cannot be told from two edits
 ## Jobs that precede a withdrawal
 
 Its admission fails each active job that its rules outdate. A resume or a repeated `cp` is refused from its submit on. Stopping jobs at the submit would let a typo stop them.
+A [queued withdrawal](bug-617-queued-withdrawal.md) stops them at once, because they would otherwise finish first.
 The test is the existing conservative one, so `- /run1/` also stops a job into `inbox/run3`; the model test showed that.
 
 ## Other clusters
@@ -77,3 +78,6 @@ counts, and a less specific one never hides it.** That is the same source before
 | Following another's edit | If the other ever had this filter: a filter that was passed on looks the same | If the other's last change left this filter, after this recipient's last job |
 
 For the last, the compaction and the batches also keep the two deliveries around the last change of a filter.
+
+The model's oracle had accepted too many refusals. It now accepts a stop only for a related withdrawal whose rules the job lacks, and an exchange only for a rule that moves, never for a shared catch-all.
+It requires the refusal of a new root that follows a restricted sibling without a filter, or its partner's delivery of the same source with another filter.

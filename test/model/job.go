@@ -120,6 +120,7 @@ func (w *world) runJob(copied *history.Copy, spec *hopcopyv1.JobSpec) {
 	}
 	w.group = append(w.group, run)
 	submitTime := time.Now().Truncate(time.Second).Add(-time.Nanosecond) // S3 rounds modification times down.
+	w.buckets.RunLocked(func() { w.model.RecordSubmit(copied, submitTime) })
 	startJob := sync.OnceFunc(func() {
 		w.buckets.RunLocked(func() {
 			run.expected = w.model.StartJob(copied, w.isCopy(copied.Source), time.Now())

@@ -40,9 +40,15 @@ func (j *job) rejectWithdrawnKeys() error {
 	return nil
 }
 
-// announceWithdrawal makes the active jobs check their rules once the listing of j has accepted those of a withdrawal.
+// announceWithdrawal makes the active jobs check their rules once the listing of j has accepted those of a withdrawal,
+// or once j is queued: the jobs for whose VMs or keys it waits would otherwise send the withdrawn keys first.
 func announceWithdrawal(j *job) {
-	if j.isWithdrawalAnnounced || !j.getSpec().GetSelection().GetDeleteExcluded() || !ownership.IsAdmitted(j.record) {
+	if j.isWithdrawalAnnounced || !j.getSpec().GetSelection().GetDeleteExcluded() {
+		return
+	}
+	if isQueued(j) {
+		j.cluster.recipients.RecordWait(j.id)
+	} else if !ownership.IsAdmitted(j.record) {
 		return
 	}
 	j.isWithdrawalAnnounced = true

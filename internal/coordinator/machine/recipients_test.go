@@ -17,6 +17,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/storage"
+	"github.com/hopcopy/hopcopy/internal/plan/profile"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -154,4 +155,15 @@ func TestLostFilterStopsAJobWithTheCauseThatEndsAWatch(t *testing.T) {
 	}
 	require.Equal(t, done, submitWithRules(&hopcopyv1.FilterRule{Glob: "S1/", Exclude: true}).State)
 	require.Equal(t, "filter_change", submitWithRules().StopCause)
+}
+
+func TestQueuedWithdrawalStopsTheJobThatHoldsItsVMs(t *testing.T) {
+	s := &scenario{simulator: newSimulator(t, 1, buildProfile(func(region *profile.Region) { region.MaxVMs = 1 }))}
+	outdatedID := s.submitToPartner(20*units.GB, "seoul", "", false)
+	s.RunFor(5 * time.Second)
+	require.True(t, s.Jobs[outdatedID].State.IsActive())
+	require.Equal(t, done, s.WaitForJob(s.submitToPartner(units.GB, "seoul", "S2/", true)).State)
+	stopped := s.WaitForJob(outdatedID)
+	require.Equal(t, hopcopyv1.JobState_JOB_STATE_FAILED, stopped.State)
+	require.Contains(t, stopped.Reason, "excluded 'S2/'")
 }

@@ -4,6 +4,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/hopcopy/hopcopy/test/model/history"
 )
@@ -74,42 +75,104 @@ func (j *Job) checkLastDelivery(root history.Path) certainty {
 	return combineAnswers(append(answers, no))
 }
 
-// checkOtherRoots reports whether a restricted sibling of root, or its partner's filter at another root, may refuse the job.
+func areSiblings(a, b history.Path) bool {
+	return a != b && a.GetBucket() == b.GetBucket() && path.Dir(path.Clean(string(a))) == path.Dir(path.Clean(string(b)))
+}
+
+// hasSamePartner reports whether root in j and otherRoot in other have one partner's name.
+func (j *Job) hasSamePartner(root history.Path, other *Job, otherRoot history.Path) bool {
+	return j.PartnerPrefix != "" && j.PartnerPrefix == other.PartnerPrefix && root.GetBucket() == otherRoot.GetBucket()
+}
+
+// checkOtherRoots reports whether a restricted sibling of root, or its partner's filter at another root, refuses the job.
+// That is certain only for a new root, and only after the completion of the last job to a sibling, or of the last one from
+// the same source to the partner.
 func (j *Job) checkOtherRoots(root history.Path) (answer certainty) {
-	getParent := func(p history.Path) string { return path.Dir(path.Clean(string(p))) }
+	isNew, filter := true, j.Filters[root]
+	var siblingAnswer, partnerAnswer certainty
 	for _, earlier := range j.model.jobs[:len(j.model.jobs)-1] {
+		var siblingAnswers []certainty
 		for _, other := range earlier.Destinations {
-			switch {
-			case other == root || other.GetBucket() != root.GetBucket() || !isRestricting(earlier.Filters[other]):
-			case j.PartnerPrefix != "" && j.PartnerPrefix == earlier.PartnerPrefix &&
-				!slices.Equal(j.Filters[root], earlier.Filters[other]):
-				return maybe
-			case getParent(other) == getParent(root):
-				answer = max(answer, min(maybe, j.compareFilters(earlier, other, j.Filters[root])))
+			isNew = isNew && other != root &&
+				trimCommonDirectories(earlier.Source, other) != trimCommonDirectories(j.Source, root)
+			limit := max(maybe, convertToCertainty(earlier.hasMarker[other]))
+			if areSiblings(root, other) {
+				siblingAnswers = append(siblingAnswers, min(limit, j.compareFilters(earlier, other, filter)))
+				if len(filter) > 0 || slices.Contains(j.Destinations, other) || slices.Contains(j.WatchedRoots, other) {
+					siblingAnswers = append(siblingAnswers, no) // It may be another recipient.
+				}
+			}
+			if other != root && j.hasSamePartner(root, earlier, other) {
+				isChanged := convertToCertainty(
+					isRestricting(earlier.Filters[other]) && !slices.Equal(filter, earlier.Filters[other]),
+				)
+				answer = max(answer, min(maybe, isChanged))
+				if earlier.Source == j.Source {
+					partnerAnswer = min(limit, isChanged)
+				}
 			}
 		}
+		if len(siblingAnswers) > 0 {
+			siblingAnswer = combineAnswers(siblingAnswers)
+			answer = max(answer, min(maybe, siblingAnswer))
+		}
+	}
+	if isNew {
+		return max(answer, siblingAnswer, partnerAnswer)
 	}
 	return answer
 }
 
-// isStoppedByWithdrawal reports whether the job has failed for the rules of another job's withdrawal from the same bucket.
+// RecordSubmit must precede the submit of spec. A withdrawal stops other jobs while it waits for them, before its StartJob.
+func (m *Model) RecordSubmit(spec *history.Copy, submitTime time.Time) {
+	if spec.DeletesExcluded {
+		m.withdrawals = append(m.withdrawals, &Job{Copy: spec, SubmitTime: submitTime})
+	}
+}
+
+// isStoppedByWithdrawal reports whether the job has failed for a later withdrawal that outdates it.
 func (j *Job) isStoppedByWithdrawal(result Result) bool {
 	if result.State != StateFailed || !strings.Contains(result.Reason, "could send keys that were withdrawn") {
 		return false
 	}
-	for _, other := range j.model.jobs {
-		for _, root := range other.Destinations {
-			isOtherSelection := func(own history.Path) bool {
-				return own.GetBucket() == root.GetBucket() &&
-					(own != root || !slices.Equal(j.Rules, other.Rules) || !slices.Equal(j.Filters[own], other.Filters[root]))
-			}
-			if other.DeletesExcluded && other != j && !other.SubmitTime.Before(j.SubmitTime) &&
-				slices.ContainsFunc(j.Destinations, isOtherSelection) {
+	for _, other := range j.model.withdrawals {
+		for _, otherRoot := range other.Destinations {
+			isOutdated := func(root history.Path) bool { return j.mayViolateWithdrawal(root, other, otherRoot) }
+			if other.Copy != j.Copy && !other.SubmitTime.Before(j.SubmitTime) &&
+				slices.ContainsFunc(j.Destinations, isOutdated) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// mayViolateWithdrawal reports whether root may have the recipient of otherRoot, and j lacks a restriction that the job
+// withdrawal has there.
+func (j *Job) mayViolateWithdrawal(root history.Path, withdrawal *Job, otherRoot history.Path) bool {
+	_, isBelow := root.CutPrefix(otherRoot)
+	_, isAbove := otherRoot.CutPrefix(root)
+	mayShareName := j.PartnerPrefix == "" || withdrawal.PartnerPrefix == "" ||
+		j.hasSamePartner(root, withdrawal, otherRoot)
+	hasSameMapping := trimCommonDirectories(j.Source, root) == trimCommonDirectories(withdrawal.Source, otherRoot)
+	isRelated := isBelow || isAbove || j.hasSamePartner(root, withdrawal, otherRoot) ||
+		mayShareName && (hasSameMapping || areSiblings(root, otherRoot))
+	return isRelated && slices.ContainsFunc([][]history.Rule{withdrawal.Rules, withdrawal.Filters[otherRoot]},
+		func(recorded []history.Rule) bool {
+			// A glob with a path selects other keys in a nested root.
+			dependsOnRoot := root != otherRoot && (isBelow || isAbove) &&
+				slices.ContainsFunc(recorded, func(rule history.Rule) bool { return strings.Contains(rule.Glob, "/") })
+			return isRestricting(recorded) &&
+				(dependsOnRoot || !keepsRules(j.Rules, recorded) && !keepsRules(j.Filters[root], recorded))
+		})
+}
+
+// keepsRules reports whether rules equals recorded, apart from leading exclude rules.
+func keepsRules(rules, recorded []history.Rule) bool {
+	for len(rules) > len(recorded) && rules[0].IsExclude {
+		rules = rules[1:]
+	}
+	return slices.Equal(rules, recorded)
 }
 
 func combineAnswers(answers []certainty) certainty {
@@ -129,16 +192,24 @@ func (j *Job) compareFilters(earlier *Job, root history.Path, filter []history.R
 		// Another filter, and another partner's name. A copy between the same two trees may count too.
 		return max(maybe, convertToCertainty(slices.Contains(j.Destinations, root)))
 	}
-	// The destination may gain a rule of another one, or pass it one of its own.
+	previous := earlier.Filters[root]
+	isGained := func(rule history.Rule) bool {
+		return rule.Glob != "**" && slices.Contains(filter, rule) && !slices.Contains(previous, rule)
+	}
+	isLostExclude := func(rule history.Rule) bool {
+		return rule.Glob != "**" && rule.IsExclude && slices.Contains(previous, rule) && !slices.Contains(filter, rule)
+	}
+	const unmatchedKey = "\x00"
+	gainsOtherKeys := !isRestricting(filter) || matchRules(filter, unmatchedKey) && !matchRules(previous, unmatchedKey)
+	// The destination may gain the filter or a rule of another one, or what another one of this job gives up.
 	for _, job := range j.model.jobs {
 		for _, other := range slices.Concat(job.Destinations, job.WatchedRoots) {
-			isShared := func(rule history.Rule) bool {
-				return slices.Contains(filter, rule) || job == j && slices.Contains(earlier.Filters[root], rule)
-			}
-			// A filter that ends with an exclude rule, or none, includes all other keys.
-			gainsOtherKeys := job == j && isRestricting(j.Filters[other]) &&
-				(!isRestricting(filter) || filter[len(filter)-1].IsExclude)
-			if other != root && (slices.ContainsFunc(job.Filters[other], isShared) || gainsOtherKeys) {
+			rules := job.Filters[other]
+			// "+ **" counts only if it may have shifted within the destinations of one job.
+			isAdopted := slices.Equal(rules, filter) && (isRestricting(filter) || job == earlier) ||
+				slices.ContainsFunc(rules, isGained)
+			isGivenUp := isRestricting(rules) && (gainsOtherKeys || slices.ContainsFunc(rules, isLostExclude))
+			if other != root && (job != j && isAdopted || job == j && isGivenUp) {
 				return maybe
 			}
 		}

@@ -76,7 +76,9 @@ type Model struct {
 	// markerSources holds, by root, the source of its last marker.
 	markerSources map[history.Path]history.Path
 	jobs          []*Job
-	violation     *Violation
+	// withdrawals holds only the spec and the submit time of each job that deletes excluded copies.
+	withdrawals []*Job
+	violation   *Violation
 }
 
 // NewModel returns a model of empty buckets.

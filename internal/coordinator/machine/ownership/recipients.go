@@ -62,6 +62,8 @@ type deliveryJob struct {
 	id         string
 	submitTime time.Time
 	record     *wire.JobRecord
+	// hasWaited is set by RecordWait.
+	hasWaited bool
 }
 
 // IsAdmitted reports whether the job of record may have written to its destinations.
@@ -244,6 +246,13 @@ func (r *Recipients) AddJob(record *wire.JobRecord) {
 	}
 	if r.entryCount > max(2*r.compactedCount, minCompactionSize) {
 		r.compactLists()
+	}
+}
+
+// RecordWait makes the withdrawal with id bind earlier jobs before its admission, because it waits for other jobs.
+func (r *Recipients) RecordWait(id string) {
+	if job := r.liveJobs[id]; job != nil {
+		job.hasWaited = true
 	}
 }
 

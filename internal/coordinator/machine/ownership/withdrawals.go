@@ -18,7 +18,7 @@ type withdrawalCheck struct {
 	spec        *hopcopyv1.JobSpec
 	destination *delivery
 	list        recipientList
-	// Only the withdrawals after since count, and with requiresAdmission only the admitted ones.
+	// Only the withdrawals after since count, and with requiresAdmission only those that are admitted or have waited.
 	since             time.Time
 	requiresAdmission bool
 }
@@ -45,7 +45,7 @@ func (r *Recipients) CheckWithdrawals(spec *hopcopyv1.JobSpec) error {
 }
 
 // CheckLaterWithdrawals is CheckWithdrawals for an unfinished job and the withdrawals that have followed it. With
-// requiresAdmission, it ignores those whose listing may yet reject their rules.
+// requiresAdmission, it ignores those whose listing may yet reject their rules, except after RecordWait.
 func (r *Recipients) CheckLaterWithdrawals(job *hopcopyv1.Job, requiresAdmission bool) error {
 	if !r.lastWithdrawalTime.After(job.SubmitTime.AsTime()) {
 		return nil
@@ -128,7 +128,7 @@ func (c withdrawalCheck) checkLastWithdrawal(s scope, isMatch func(*delivery) bo
 		switch {
 		case !d.getTime().After(c.since):
 			return nil
-		case c.requiresAdmission && !IsAdmitted(d.job.record) || !isMatch(d):
+		case c.requiresAdmission && !IsAdmitted(d.job.record) && !d.job.hasWaited || !isMatch(d):
 		case !d.deletesExcluded():
 			resend = cmp.Or(resend, d)
 		case resend != nil && c.checkRules(resend) == nil:
