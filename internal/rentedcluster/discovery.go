@@ -274,8 +274,9 @@ func (f *coordinatorFinder) findOtherCoordinator(ctx context.Context) (name, reg
 // adoptCoordinator makes the record, which names no coordinator, name the one that another machine has rented.
 func (f *coordinatorFinder) adoptCoordinator(ctx context.Context) error {
 	if f.adoptWorkBuckets(ctx) {
-		if err := f.saveWorkStores(); err != nil {
-			return err
+		if err := f.saveWorkStores(); err != nil { // Each later command adopts them again.
+			fmt.Fprintf(f.Log, "Warning: another machine's work buckets were not saved to work_stores in %s: %q\n",
+				f.configPath, err)
 		}
 	}
 	name, region, err := f.findOtherCoordinator(ctx)

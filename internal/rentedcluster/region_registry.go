@@ -74,7 +74,11 @@ func (c *Cluster) adoptWorkBuckets(ctx context.Context) (hasAdopted bool) {
 		_, url := c.formatOwnBucket(region)
 		if slices.Contains(c.Providers, provider) && slices.ContainsFunc(c.listWorkStores(), func(work WorkStore) bool {
 			registeredURL, _ := readRegistryEntry(ctx, work.URL, region)
-			return registeredURL == url
+			if registeredURL != url {
+				return false
+			}
+			_, err := readRegistryEntry(ctx, url, work.Region) // A deleted bucket lacks the reverse entry.
+			return err == nil
 		}) {
 			c.WorkStores, hasAdopted = append(c.WorkStores, WorkStore{region, url}.String()), true
 		}

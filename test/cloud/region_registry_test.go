@@ -14,11 +14,16 @@ import (
 	"github.com/hopcopy/hopcopy/test/fakecloud"
 )
 
+// findRegistryEntry returns rclone's path of the Google work bucket's entry in the registry in S3.
+func (f *fixture) findRegistryEntry() string {
+	bucketName := strings.TrimSpace(f.runRclone("lsf", "s3:", "--include", "hopcopy-*/"))
+	return "s3:" + bucketName + ".hopcopy/rented-v1/regions/gcp.europe-west1"
+}
+
 // clearRegistryEntry removes the URL of the Google work bucket from the registry in S3, so that no machine adopts it.
 // An earlier release has written such entries.
 func (f *fixture) clearRegistryEntry() (restoreEntry func()) {
-	bucketName := strings.TrimSpace(f.runRclone("lsf", "s3:", "--include", "hopcopy-*/"))
-	entryPath := "s3:" + bucketName + ".hopcopy/rented-v1/regions/gcp.europe-west1"
+	entryPath := f.findRegistryEntry()
 	writeEntry := func(content string) {
 		require.NoError(f.T, os.WriteFile(f.JoinPath("entry"), []byte(content), 0o600))
 		f.runRclone("copyto", f.JoinPath("entry"), entryPath)
@@ -76,6 +81,36 @@ func TestCopiedConfigurationAdoptsTheWorkBucketOfAVerification(t *testing.T) {
 	}
 	f.RequireExitCode(0, "history", "**")
 	require.InDelta(t, unspentUSD, f.RunJobCommand(0, f.buildCopyArguments()...).MaxCostUSD, 1e-6)
+}
+
+// createSecondWorkBucket runs a job from Google, and returns a machine whose configuration precedes that work bucket.
+func createSecondWorkBucket(t *testing.T) *fixture {
+	f := newFixture(t, fakecloud.Config{}, units.MB, "gs")
+	f.runInit("")
+	require.NoError(t, exec.Command("cp", "-aT", f.JoinPath(".config"), f.JoinPath("second")).Run())
+	f.runRclone("copy", f.JoinPath("profile"), "gs:bucket/small")
+	f.RunJobCommand(0, "cp", "gs://bucket/small", "s3://bucket/small", "--max-cost", "20")
+	f.waitForNoVM()
+	f.CLI = f.buildSecondCLI()
+	return f
+}
+
+func TestUnwritableConfigurationAdoptsAWorkBucketWithAWarning(t *testing.T) {
+	t.Parallel()
+	f := createSecondWorkBucket(t)
+	// Even root cannot replace a file with the longest name, because the temporary file's name is longer.
+	path, target := f.JoinPath("second/hopcopy/hopcopy.conf"), f.JoinPath(strings.Repeat("c", 255))
+	require.NoError(t, os.Rename(path, target))
+	require.NoError(t, os.Symlink(target, path))
+	require.Contains(t, f.RequireExitCode(0, f.buildCopyArguments()...).Stderr, "were not saved to work_stores")
+}
+
+func TestCopiedConfigurationAdoptsNoDeletedWorkBucket(t *testing.T) {
+	t.Parallel()
+	f := createSecondWorkBucket(t)
+	f.runRclone("purge", strings.Replace(f.runRclone("cat", f.findRegistryEntry()), "gs://", "gs:", 1))
+	f.RunJobCommand(0, f.buildCopyArguments()...)
+	require.Len(t, f.ListJobs(), 1)
 }
 
 func TestWriteOutageOfAnotherWorkStoreBlocksNoRental(t *testing.T) {
