@@ -36,3 +36,14 @@ A model testing the fix found both.
   - Cost: one call and one more listing of the destination for each range with new objects, and a `HEAD` for each directory at its start. Two wire fields.
   - An exemption for keys that `--delete` removes was written and dropped: the tested MinIO ignores `If-Match` on a deletion, so it gets no such job.
   - Test: `TestMinIORefusesTheSecondSideOfAConflictThatAnEarlierJobHasStarted`.
+
+A model testing those corrections found two more.
+
+- **A job was `done` without an empty source file**, if only the destination had keys below its name. The last correction omitted every empty object in a conflict, as if it marked a directory.
+  Now only keys at the source make it a marker, and any other fails by name. Test: `TestEmptyFileFailsIfOnlyTheMinIODestinationHasKeysBelowIt`.
+- **Still open: a delete marker hides keys too.** In a versioned bucket, the errors' advice to delete the object leaves one. `HEAD` then answers 404, which `IsHiddenPrefix` takes for absence.
+  At a destination, the job is `done`, the listing has 0 of 20 keys, and each rerun copies all 20 again. At a source (seen once), the job failed with "state was lost in 6 listing passes".
+  - The two errors, the warning and the manual now name the versions and delete markers. That is no fix, and none was attempted.
+  - A fix needs two parts. `IsHiddenPrefix` must recognize a delete marker, perhaps by the `x-amz-delete-marker` header of the 404 (not tested on MinIO).
+    And `findConflicts` takes the objects inside its range from a listing, which has no delete markers, so it needs a `HEAD` for each directory or a listing of versions, which needs another permission.
+  - Test: `TestKnownBugMinIODeleteMarkerHidesKeys`.

@@ -5,6 +5,9 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/test/bucketserver"
@@ -70,6 +73,17 @@ func TestMinIORefusesTheSecondSideOfAConflictThatAnEarlierJobHasStarted(t *testi
 	require.Equal(t, map[string]string{"a": "copied", "b/old": "copied", "b-new": "copied", "c": "copied"}, statuses)
 }
 
+func TestEmptyFileFailsIfOnlyTheMinIODestinationHasKeysBelowIt(t *testing.T) {
+	f := newFixture(t)
+	server, minio := f.startBucketServer(bucketserver.MinIO, "relay")
+	f.CLI.Environment = append(f.CLI.Environment, server.ListEnvironment()...)
+	minio.putObjects(map[string][]byte{"errors/a.log": {1}})
+	source := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(source, "errors"), nil, 0o644))
+	statuses := f.getAllStatuses(f.copyLocations(1, "aws:source="+source, "aws:relay=s3://data/run"))
+	require.Equal(t, "failed", statuses["errors"])
+}
+
 func TestMinIOGetsAnObjectWhoseKeysBelowGoOnlyToAnotherDestination(t *testing.T) {
 	f := newFixture(t)
 	source := f.startProxiedBucket("gs")
@@ -96,6 +110,33 @@ func TestKnownBugMinIOSourceHidesAKeyWithoutAReceipt(t *testing.T) {
 	require.Contains(t, result.Stdout+result.Stderr, "lists no key below the name of an object")
 	_, _, err := destination.direct.OpenObject(f.Ctx, "copy/lane1/reads")
 	require.ErrorContains(t, err, "404")
+}
+
+// HEAD of a delete marker answers 404, so the job takes the hidden key for an absent one.
+func TestKnownBugMinIODeleteMarkerHidesKeys(t *testing.T) {
+	f := newFixture(t)
+	server, minio := f.startBucketServer(bucketserver.MinIO, "relay")
+	f.CLI.Environment = append(f.CLI.Environment, server.ListEnvironment()...)
+	keys := server.IssueKeys(t,
+		`{"Version":"2012-10-17","Statement":[{"Effect":"Allow","Action":["s3:*"],"Resource":["arn:aws:s3:::*"]}]}`)
+	client := s3.New(s3.Options{
+		BaseEndpoint: new("http://" + server.Address), Region: server.Region,
+		Credentials: credentials.NewStaticCredentialsProvider(*keys.AccessKeyId, *keys.SecretAccessKey, *keys.SessionToken),
+	})
+	_, err := client.PutBucketVersioning(f.Ctx, &s3.PutBucketVersioningInput{
+		Bucket: new("data"), VersioningConfiguration: &types.VersioningConfiguration{Status: "Enabled"},
+	})
+	require.NoError(t, err)
+	minio.putObjects(map[string][]byte{"lane1": nil})
+	_, err = client.DeleteObject(f.Ctx, &s3.DeleteObjectInput{Bucket: new("data"), Key: new("run/lane1")})
+	require.NoError(t, err)
+	source := t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(source, "lane1"), 0o755))
+	require.NoError(t, os.WriteFile(filepath.Join(source, "lane1", "reads"), []byte{1}, 0o644))
+	for range 2 {
+		statuses := f.getAllStatuses(f.copyLocations(0, "aws:source="+source, "aws:relay=s3://data/run"))
+		require.Equal(t, "copied", statuses["lane1/reads"])
+	}
 }
 
 func (f *fixture) getAllStatuses(job harness.Job) map[string]string {

@@ -139,8 +139,8 @@ func (c *Config) warnOfBareMarker(object store.Object) {
 	if object.Size == 0 && object.Kind == store.KindFile && path.Ext(object.Key) == "" &&
 		(c.PublishLast == nil || !c.PublishLast(object.Key)) {
 		c.warnOnce(nil, "the source's server lists no key below the name of an object; if an empty object such as %q "+
-			"marks a directory, delete it and repeat the command, because the job finds only the keys below it that "+
-			"hopcopy has written there", object.Key)
+			"marks a directory, delete it, with all of its versions and delete markers, and repeat the command, "+
+			"because the job finds only the keys below it that hopcopy has written there", object.Key)
 	}
 }
 
@@ -155,7 +155,8 @@ func (m *absentMerger) failHiddenKey(ctx context.Context, key string, records []
 	for index := range records {
 		if records[index].key != "" || key == m.needed.Key && shard.WasNeeded(m.needed.Decisions[index]) {
 			entry.FailDestinations(1<<index, decision.SourceFailure,
-				"the source does not list the key, because a directory above it is also an object; delete that object")
+				"the source does not list the key, because a directory above it is also an object; delete that object, "+
+					"with all of its versions and delete markers")
 		}
 	}
 	if entry.IsSelected() {

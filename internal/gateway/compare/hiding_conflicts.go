@@ -18,7 +18,7 @@ import (
 const (
 	hidingObjectCause = "the destination's server would no longer list the keys below the name of this object; rename it"
 	hiddenKeyCause    = "the destination's server would not list this key, because a directory above it is also an " +
-		"object there; delete that object"
+		"object there; delete that object, with all of its versions and delete markers"
 )
 
 // findHidingMask returns the destinations of mask that get a key below the name of entry.
@@ -63,14 +63,15 @@ func (c *Config) failHidingConflicts(ctx context.Context, reconciler *Reconciler
 			if entry := &matched.entries[entryIndex]; conflict.IsHidden {
 				entry.FailDestinations(1<<destinationIndex, decision.Rejected, hiddenKeyCause)
 			} else {
-				rejectParent(entry, 1<<destinationIndex)
+				// An empty object fails too: omitDirectoryMarkers has omitted those with keys below them at the source.
+				entry.FailDestinations(1<<destinationIndex, decision.Rejected, hidingObjectCause)
 			}
 		}
 	}
 	return err
 }
 
-// rejectParent takes an object that has keys below its name at the destinations of mask.
+// rejectParent takes an object that has keys below its name at the source, and the destinations that cannot hold both.
 func rejectParent(entry *manifest.Entry, mask uint32) {
 	if entry.Size == 0 {
 		entry.SetDecisions(mask, decision.Decision{Action: decision.Omit})
