@@ -7,3 +7,5 @@
 - **Rejected.** Ending the watch only for exchanged rules. If a new destination shifts the filters or locations by one, only the old destinations have a record, and the new one would get their share.
 - **Cost.** The refused partner costs one failed job per retry.
 - **Test.** `TestConflictOfOneDestinationFailsOnlyTheJobsThatServeIt`, `TestConflictBetweenDestinationsFailsEachJobOfTheList`, `TestLostFilterStopsAJobWithTheCauseThatEndsAWatch`.
+- **A leak in the first version.** A moved partner never counted as a conflict of the list, so the watch served a new partner that had got its filter. It now does if another destination gains that filter.
+  `TestConflictBetweenDestinationsFailsEachJobOfTheList` has the case.

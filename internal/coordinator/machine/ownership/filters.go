@@ -48,7 +48,11 @@ func (l recipientList) hasRecipient(d *delivery) bool {
 func (r *Recipients) CheckFilters(spec *hopcopyv1.JobSpec) error {
 	list := describeRecipients(spec)
 	for _, c := range list {
-		if c.previous, c.origin = r.findPrevious(c.delivery, list); c.previous != nil {
+		c.previous, c.origin = r.findPrevious(c.delivery, list)
+		if later := r.findLaterRestriction(c); later != nil {
+			c.previous, c.origin = later, scopePartner
+		}
+		if c.previous != nil {
 			c.change = selection.CompareFilters(c.previous.filter, c.filter)
 		}
 	}
@@ -90,6 +94,19 @@ func (r *Recipients) findPrevious(d *delivery, list recipientList) (*delivery, s
 		r.findLast(d.getSeriesScope(), isCandidate),
 		r.findLast(d.getSiblingScope(), isCandidate),
 	), scopeChildren
+}
+
+// findLaterRestriction returns the partner's last delivery of keys of the source of c, if that is restricted, and c
+// starts a new mapping after an older, unrestricted delivery.
+func (r *Recipients) findLaterRestriction(c *recipient) *delivery {
+	if c.previous == nil || c.previous.filter.IsRestricted() || c.previous.getMappingScope() == c.getMappingScope() {
+		return nil
+	}
+	last := r.findLast(c.getPartnerScope(), c.hasNestedSource)
+	if last == nil || !last.filter.IsRestricted() || !last.getTime().After(c.previous.getTime()) {
+		return nil
+	}
+	return last
 }
 
 func (r *Recipients) mayContinueSibling(d, sibling *delivery, list recipientList) bool {
@@ -230,6 +247,10 @@ func (r *Recipients) followsEdit(c *recipient, other *delivery) bool {
 		if d.getTime().Before(other.getTime()) && IsAdmitted(d.job.record) && d.hasSameSourceSeries(other) {
 			newestFirst = append(newestFirst, d)
 		}
+	}
+	index := slices.IndexFunc(newestFirst, func(d *delivery) bool { return !d.getTime().After(c.previous.getTime()) })
+	if index < 0 || !newestFirst[index].filter.HasSameRules(c.previous.filter) {
+		return false
 	}
 	change := selectLastChange(newestFirst, (*delivery).hasSameFilter)[1:]
 	return len(change) > 0 && change[0].getTime().After(c.previous.getTime()) &&

@@ -12,14 +12,15 @@ func (e ListConflictError) Unwrap() error { return e.error }
 // another job has caused, as with another name or filter in a subdirectory, concerns only c.
 func (l recipientList) isListConflict(c *recipient, last *delivery) bool {
 	partner, lastPartner := c.location.Partner, last.location.Partner
+	isFilterTaken := slices.ContainsFunc(l, func(other *recipient) bool {
+		return other.filter.HasSameRules(last.filter) &&
+			(other.previous == nil || !other.previous.filter.HasSameRules(last.filter))
+	})
 	switch {
 	case !c.hasFilter:
-		return c.hasSameLocation(last) && c.hasSameSource(last) || slices.ContainsFunc(l, func(other *recipient) bool {
-			return other.filter.HasSameRules(last.filter) &&
-				(other.previous == nil || !other.previous.filter.HasSameRules(last.filter))
-		})
+		return c.hasSameLocation(last) && c.hasSameSource(last) || isFilterTaken
 	case c.origin == scopePartner:
-		return false
+		return isFilterTaken
 	case partner != "" && lastPartner != "" && lastPartner != partner:
 		return slices.ContainsFunc(l, func(other *recipient) bool { return other.location.Partner == lastPartner })
 	}

@@ -29,6 +29,7 @@ func TestConflictBetweenDestinationsFailsEachJobOfTheList(t *testing.T) {
 		"exchange after a destination's own one": "c:N:v (a:A:y) (b:B:x)",
 		"filter lost to a new destination":       "n:N:x,v (a:A:)",
 		"filter lost from another source":        "from=other n:N:x (a:A:)",
+		"filter of a moved partner to a new one": "n:N:x (a:M:v)",
 		"shifted destinations":                   "(a:B:x) b:N:y",
 	} {
 		_, isListConflict := errors.AsType[ListConflictError](f.checkJob(next))

@@ -279,14 +279,27 @@ func TestEachSeriesInAParentContinuesItsOwnRecords(t *testing.T) {
 func TestRecipientsWithEqualFiltersMayMakeTheSameEdit(t *testing.T) {
 	for history, expected := range map[string]string{
 		"a:A:x; b:B:x; a:A:y":               "",
-		"b:B:x; a:A:x; a:A:y; a:A:y; a:A:y": "",
+		"a:A:x; b:B:x; a:A:y; a:A:y; a:A:y": "",
+		"b:B:x; a:A:x; a:A:y":               movedText,
 		"a:A:w; b:B:w; a:A:x; b:B:x; a:A:y": "",
 		"a:A:w; b:B:x; a:A:y":               movedText,
 		"a:A:x; a:A:w; b:B:x; a:A:y":        movedText,
 		"a:A:x; a:A:y; b:B:x; a:A:y":        movedText,
+		"a:A:y; b:B:x; a:A:x; a:A:y":        movedText,
 	} {
 		requireVerdicts(t, history, map[string]string{"b:B:y": expected})
 	}
+}
+
+func TestOlderUnrestrictedDeliveryHidesNoRestrictionOfAPartner(t *testing.T) {
+	for history, next := range map[string]string{
+		"from=reports a:D:**; a:I:-S2/,**": "a:D:**",
+		"from=runs/1 a:D:**; a:I:-S2/,**":  "from=runs/2 a:N:**",
+		"a:D:**; from=runs/2 a:I:-S2/,**":  "a:N:**",
+	} {
+		requireVerdicts(t, history, map[string]string{next: "another destination and another filter"})
+	}
+	require.NoError(t, newRecipientFixture("from=reports a:D:**; a:I:-S2/,**").checkJob("from=reports a:D:**"))
 }
 
 func TestLaterWithdrawalBindsAnUnfinishedJobUnlessItIsRejected(t *testing.T) {
