@@ -8,3 +8,4 @@
 - **Cost.** Up to two more queries for each public file on a file system without POSIX ACLs. A share that admits only a domain's group now gives private copies.
 - **Not shown on a real share.** The decoders follow RFC 7530 and the structures of Linux's SMB client, and are tested on encoded examples. macOS ACLs are still not read; that build has never been run.
 - **Tests.** `TestShareACLRestrictsTheModeOfACopy`, `TestInheritedNFSEntryExposesFiles`.
+- **What failed.** The probe's path was resolved twice, which went unnoticed while its error counted as no ACL. Once an error counted as exposure, every private file failed. `TestOrdinaryFileSystemExposesNoFiles` covers that.

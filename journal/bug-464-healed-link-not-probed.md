@@ -24,3 +24,5 @@ within `minShareChange` of the present share. Why it carried only 80% is unknown
 
 Not tried: multiplying the share itself by `trailingLoad` in such a period, and lowering it again if the link saturates; or letting an estimate below half of the profile's
 rate expire as a slowdown does. A pass in virtual time does not suffice for either, and a real run reaches the state only about half of the time.
+
+A later test on real processes recovered in 6 of 6 runs, where 6294ea30 stayed slow in 2 of 3.

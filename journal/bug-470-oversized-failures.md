@@ -9,3 +9,5 @@
 - **Rejected.** Storing each cause once: causes name the destination, so 262,144 of them can differ. Shortening them to fit leaves 40 bytes each.
 - **Cost.** One more deletion for a repeated task that has failures. No format changes. An oversized file that an earlier release wrote stays unreadable for `job report`.
 - **Tests.** `TestFailuresThatExceedOneFileAreReadAndReplaced`, `TestPreviousPassOmitsOnlyTheKeysOfALostFile`, `TestOversizedSegmentIsNotWritten`.
+
+The script of the false `done` has a racy setup: a pause lets the large file finish, also on 6294ea30, and the script then ends without a verdict.

@@ -14,5 +14,5 @@
 | A token with a random name for each deletion | Chosen. The holder reads the marker again after it has written its file, so it or the restoring job sees the other |
 
 - **Cost.** A suspension makes one more read and one more write, and a restoration two more listings and a read for each other holder. No released build has these files.
-- **What remains.** A job that fails a key covers nothing, even a nested root whose keys have all arrived; nor does one that defers a key, except its own earlier run. The marker is then absent, never false.
+- **What remains.** A job that fails a key covers nothing, even a nested root whose keys have all arrived; nor does one that defers a key, except its own earlier run. The marker is then absent. A later test showed that such a rerun with `--min-age` or `--existing skip` restores it over a half-changed copy; that is open, and has a script.
 - **Tests.** `TestJobThatCoversACanceledOneRestoresTheSuspendedMarker`, `TestJobThatCoversPartOfACanceledOneLeavesTheMarkerSuspended`, `TestNestedJobDoesNotRestoreAMarkerThatAConsumerHasDeleted`.

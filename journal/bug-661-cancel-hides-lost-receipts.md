@@ -8,3 +8,4 @@
   so that no crash leaves both.
 - **Cost.** A job for the whole root makes two more reads for each gateway and one deletion, which overlap other requests. If the root has a marker, a listing of the receipt files and a write precede its first change.
 - **Tests.** `TestMarkerShowsLostReceiptsAfterACanceledJob`, `TestSavedFileCountsEndWithAJobForTheWholeRoot`.
+- **Open.** A job for the whole root that filters or defers keys still discards the saved counts. It has a script.

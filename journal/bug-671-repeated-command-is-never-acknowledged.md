@@ -6,3 +6,4 @@
 - **Wrong guess.** The records seemed to follow from a step that was too small, and a step of eight latencies changed nothing.
 - **Remains.** The first call still returns after 10 s, with the command applied and the advice to repeat it.
 - **Test.** `TestRepeatedCommandIsAcknowledgedByASlowWorkStore`.
+- **Open.** A later test showed that a repeated `job resume` still requires a further record, so it fails each time at 5 s a request although the job runs. It has a script.

@@ -92,3 +92,8 @@ The same job, with seeds 731 to 733, ran alternately on release `36b45491` and o
 |---|---|---|
 | Submit to done, s | 189.3, 191.4, 190.2 | 191.1, 190.4, 190.0 |
 | Invoice, $ | 1.3287, 1.3289, 1.3286 | 1.3273, 1.3279, 1.3287 |
+
+## The main job after the fixes of the worst bugs
+
+One run of `bench/mainjob -scenario versions -seed 951 -boot 45s -scale 0.011 -size 7GB -cap-factor 1.07` on `32a00253`, with `measured-40`, on tmpfs and at a load of 150:
+done and verified after 190.6 s with three kills, for an invoice of $1.3271 under a cap of $1.361. It was not alternated with 6294ea30, whose earlier runs took 189.5 to 198.2 s.
