@@ -6,3 +6,5 @@
   Its first tasks still need no limit record, and an exhausted cap does not interrupt them for 3 s. The rule is in [515](bug-515-lease-ends-before-start.md).
 - **Cost.** Such a cancel waits for a slow store, as any other does.
 - **Tests.** `TestCancelBeforeAdmissionWaitsForASlowRelease`, `TestCancelBeforeAdmissionWarnsIfItsReleaseNeverEnds`.
+- **What failed.** Without the 3 s bound, a job whose destinations overlap never ended: one gateway's cleanup waited for a pin of its store's identity, which the leader refuses.
+  That destination was never opened, so it now counts as finished. `TestLocationsThatOverlapOnASharedStoreFailTheJob` showed it.

@@ -26,6 +26,8 @@ func applyStoreIdentities(j *job, g *fleet.Gateway, identities map[uint64]uint64
 		case !isPinned && !record.IsAdmitted && isIdentityInUse(j, urls, storeIdentity):
 			if j.isWorking() {
 				j.end(stateFailed, causeOther, identity.DescribeOverlap(url, g.Region))
+			} else if record.Phase == phaseFinish {
+				skipUnopenedDestination(j, key)
 			}
 		case !isPinned:
 			pinIdentity(j, key, storeIdentity)
@@ -35,6 +37,17 @@ func applyStoreIdentities(j *job, g *fleet.Gateway, identities map[uint64]uint64
 			if j.needsGateways() || record.Phase == phaseDrain && record.Outcome == stateDone {
 				j.pause(causeOther, identity.DescribeMismatch(url, g.Record.Peer.Address))
 			}
+		}
+	}
+}
+
+// skipUnopenedDestination ends the cleanup of the destination whose identity has key, and is never pinned. Its gateway
+// waits for that pin before it opens the store, so it has no claim to release.
+func skipUnopenedDestination(j *job, key uint64) {
+	for index, destination := range j.getSpec().Destinations {
+		if identity.ComputeKey(destination.Region, identity.FormatUniqueURL(j.getSpec(), destination)) == key {
+			j.record.FinishedMask |= 1 << index
+			j.markRecordChanged()
 		}
 	}
 }
