@@ -123,6 +123,7 @@ func TestConflictOfACompletionStartsAnotherUpload(t *testing.T) {
 		e.RespondWithError(http.StatusConflict, "ConditionalRequestConflict", "initiate the upload again")
 	})
 	large.RequireCompletionError(t, writer, store.ErrIncomplete)
-	large.PutParts(t, writer, 0, 1)
+	// The server rejects a part of the old upload before it has read it. For a large one, that resets the connection.
+	large.PutParts(t, writer, 1, 0)
 	large.CompleteUpload(t, writer)
 }
