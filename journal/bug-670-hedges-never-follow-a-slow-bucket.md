@@ -5,4 +5,4 @@
   Those attempts also counted as failures: with its guard's request, a receipt reached the 20 s of an outage before its timeout had doubled to 8 s. A limit record ran out of prepaid requests.
 - **Fix.** The doubled timeout applies to later requests too, until a response is on time again, as in TCP. A hedge is no failure. The rule is in [515](bug-515-lease-ends-before-start.md).
 - **Cost.** A stalled request that starts between a hedge and the next timely response waits twice as long for its own hedge.
-- **Tests.** `TestHedgeTimeoutFollowsABucketThatHasBecomeSlow`, `TestStoresThatTakeSecondsLoseNoGateway`, `TestSlowStoresLoseNoGatewayAndAddFewRequests`. The requests at 5 s are [bug 672](bug-672-slow-stores-repeat-tasks.md).
+- **Tests.** `TestHedgeTimeoutFollowsABucketThatHasBecomeSlow`, `TestStoresThatTakeFiveSecondsLoseNoGateway`, `TestSlowStoresLoseNoGatewayAndAddFewRequests`. The requests at 5 s are [bug 672](bug-672-slow-stores-repeat-tasks.md).

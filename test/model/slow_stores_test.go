@@ -42,15 +42,18 @@ func TestSlowStoresLoseNoGatewayAndAddFewRequests(t *testing.T) {
 	require.LessOrEqual(t, runWithLatency(t, 500*time.Millisecond), baselineCount*3/2)
 }
 
-// At these latencies, bug 672 can add more requests.
-func TestStoresThatTakeSecondsLoseNoGateway(t *testing.T) {
+// Bug 672 shows only now and then at this latency, so the test is skipped when it does.
+func TestKnownBug672StoresThatTakeTwoSecondsCanExceedTheRequestBound(t *testing.T) {
 	t.Parallel()
-	for _, latency := range []time.Duration{2 * time.Second, 5 * time.Second} {
-		t.Run(latency.String(), func(t *testing.T) {
-			t.Parallel()
-			runWithLatency(t, latency)
-		})
+	maxCount := runWithLatency(t, 0) * 3 / 2
+	if requestCount := runWithLatency(t, 2*time.Second); requestCount > maxCount {
+		t.Skipf("bug 672: %d requests, expected at most %d", requestCount, maxCount)
 	}
+}
+
+func TestStoresThatTakeFiveSecondsLoseNoGateway(t *testing.T) {
+	t.Parallel()
+	runWithLatency(t, 5*time.Second)
 }
 
 // This is an expected failure: it passes only while the bug in journal/bug-672-slow-stores-repeat-tasks.md exists.

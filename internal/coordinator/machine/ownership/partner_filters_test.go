@@ -280,7 +280,6 @@ func TestRecipientsWithEqualFiltersMayMakeTheSameEdit(t *testing.T) {
 	for history, expected := range map[string]string{
 		"a:A:x; b:B:x; a:A:y":               "",
 		"a:A:x; b:B:x; a:A:y; a:A:y; a:A:y": "",
-		"b:B:x; a:A:x; a:A:y":               movedText,
 		"a:A:w; b:B:w; a:A:x; b:B:x; a:A:y": "",
 		"a:A:w; b:B:x; a:A:y":               movedText,
 		"a:A:x; a:A:w; b:B:x; a:A:y":        movedText,
@@ -289,6 +288,11 @@ func TestRecipientsWithEqualFiltersMayMakeTheSameEdit(t *testing.T) {
 	} {
 		requireVerdicts(t, history, map[string]string{"b:B:y": expected})
 	}
+}
+
+// This is an expected failure: see journal/bug-616-shared-edit-is-refused.md.
+func TestKnownBug616SharedEditIsRefusedIfTheRecipientsChangeTheirOrder(t *testing.T) {
+	requireVerdicts(t, "b:B:x; a:A:x; a:A:y", map[string]string{"b:B:y": movedText})
 }
 
 func TestOlderUnrestrictedDeliveryHidesNoRestrictionOfAPartner(t *testing.T) {
