@@ -18,6 +18,9 @@ to delays between separate machines? Loopback has none. Sixteen single-core gate
 A fifth: do the sender's record, ownership by range and the longer grants slow the main job, and does it keep its rate while all coordinators are frozen for 45 s?
 Both depend on round trips to a work store and to coordinators that share no cores with 56 gateways. The cluster is that of the first question.
 
+A sixth: where does the time go with all 90 million objects, between buckets, with three gateways and the leader killed, under a binding cap? At about 450 µs of CPU time per object
+in the gateways alone, 32 cores would need over 20 minutes and hide every wait. The cluster is that of the first question, with eight cores per endpoint gateway and six machines for the buckets' state.
+
 ## Method
 
 The main job has 100 TB and takes 2.8 h at 80 Gbps. These machines tunnel their traffic, and `iperf3` carries only 20-25 Gbps between 56 of them. The full job would

@@ -32,16 +32,18 @@ type run struct {
 type bucketReport struct {
 	ExpectedObjects, PresentObjects, CorruptObjects, RewrittenObjects int
 	EarlyMarkers, OpenUploads, WriteRequests                          int
-	PresentBytes, ReceivedBytes                                       int64
-	BytesByUnixSecond                                                 map[int64]int64 `json:",omitempty"`
+	PresentBytes, ReceivedBytes, OtherBytes                           int64
+	BytesByUnixSecond, ObjectsByUnixSecond                            map[int64]int64 `json:",omitempty"`
 }
 
 type machine struct {
-	// role is a region, "coordinator" or "client".
+	// role is a region, "coordinator", "index" or "client".
 	archivePath, role string
 	samples           []sample
 	// traces has the lines of each gateway that ran here.
 	traces [][]traceLine
+	// killTimes are in Unix seconds.
+	killTimes []float64
 }
 
 // A traceLine has either Counters, or the Kind and the Seconds of a task.
@@ -118,6 +120,8 @@ func (r *run) addFile(m *machine, name string, content []byte) (err error) {
 		_, err = fmt.Sscan(string(content), &start, &end)
 		epoch := time.Unix(0, 0)
 		m.role, r.start, r.end = "client", epoch.Add(units.ConvertSeconds(start)), epoch.Add(units.ConvertSeconds(end))
+	case name == "kills":
+		m.killTimes, err = decodeLines[float64](content)
 	case name == "job.json":
 		err = json.Unmarshal(content, &r.job)
 	case name == "durations.json":

@@ -3,6 +3,9 @@
 # Usage: machine.sh BUILD_DIRECTORY PROFILE HOST_PREFIX INDEX LOG_DIRECTORY STATE_DIRECTORY ACTION [ARGUMENT...]
 #   raw                                              iperf3 on the job's traffic pattern
 #   copy RUN BINARY CAP TIMEOUT_SECONDS [FLAG...]    one job; the flags are virtuals3's
+# Environment:
+#   EXTRA_INDEX_COUNT   machines after the last host that share the buckets' state with machine 0
+#   KILLS               words MACHINE:SECONDS, where MACHINE is an index or "leader", and SECONDS follow the submit
 build=$(cd "$1" && pwd) profile=$2 host=$3 index=$4 log_root=$5 state_root=$6 action=$7
 shift 7
 export PATH=$build:$PATH HOPCOPY_SERVER=${host}1:7400,${host}2:7400,${host}3:7400
@@ -18,6 +21,11 @@ while IFS=, read -r name _ host_count _; do
   ((next_index += host_count))
   [[ $name =~ ^(src|west|east)$ ]] || relays+=("$name")
 done < <(tail -n +2 "$profile/regions.csv")
+index_addresses=${host}0:9000
+for ((i = 0; i < ${EXTRA_INDEX_COUNT:-0}; i++)); do index_addresses+=,$host$((next_index + i)):9000; done
+((index >= next_index)) && region=index position=0
+submit_delay_seconds=20 restart_delay_seconds=45
+is_host() { ((index >= 4 && index < next_index)); }
 is_relay() { [[ " ${relays[*]} " == *" $region "* ]]; }
 
 # Each pair of regions uses the port of its relay region.
@@ -26,7 +34,7 @@ send_raw() { iperf3 -c "$host$((${first_indexes[$1]} + position))" -p "$(get_por
 receive_raw() { timeout 50 iperf3 -s -1 -f m -p "$(get_port "$1")" | awk '/SUM.*receiver/ {print $6}'; }
 
 measure_raw() {
-  ((index >= 4)) || return 0
+  is_host || return 0
   mkdir -p "$log_root/raw"
   if is_relay; then
     receive_raw "$region" > /dev/null &
@@ -41,49 +49,75 @@ measure_raw() {
   wait
 }
 
+# Starts this machine's pool host or coordinator, and sets hopcopy_pid. The flags are the coordinator's.
+start_hopcopy() {
+  if is_host; then
+    HOPCOPY_TRACE_DIR=$state "$binary" gateway --credentials "$build/keys/join-$region.pem" --listen :7401 \
+      --advertise "$host$index" 2>> "$state/gateway.log" &
+  elif ((index >= 1 && index <= 3)); then
+    "$binary" coordinator --id "$index" --credentials "$build/keys/authority.pem" --listen :7400 --profile "$profile" \
+      --state-dir "$state/coordinator" --work-store "s3://work/$run" "$@" 2>> "$state/coordinator.log" &
+  fi
+  hopcopy_pid=$!
+}
+
 start_processes() {
-  local binary=$1
-  shift
-  is_relay || { virtuals3 -listen :9000 -index "${host}0:9000" "$@" 2> "$state/s3.log" & }
+  is_relay || { virtuals3 -listen :9000 -index "$index_addresses" "$@" 2> "$state/s3.log" & }
   fleet sample > "$state/$region.samples" &
   sleep 3
-  if ((index >= 4)); then
-    HOPCOPY_TRACE_DIR=$state "$binary" gateway --credentials "$build/keys/join-$region.pem" --listen :7401 \
-      --advertise "$host$index" 2> "$state/gateway.log" &
-  elif ((index >= 1)); then
-    "$binary" coordinator --id "$index" --credentials "$build/keys/authority.pem" --listen :7400 --profile "$profile" \
-      --state-dir "$state/coordinator" --work-store "s3://work/$run" --bootstrap 2> "$state/coordinator.log" &
-  fi
+  start_hopcopy --bootstrap
+}
+
+is_leader() {
+  ((index <= 3)) && "$binary" cluster status --json --credentials "$build/keys/client.pem" |
+    tr -d ' \n' | grep -q "\"leader\":true[^}]*\"$host$index:7400\""
+}
+
+# Returns once machine 0 has reported the job's end. It applies KILLS meanwhile; a host's gateway dies with it.
+wait_for_job() {
+  local submit_seconds=$((SECONDS + submit_delay_seconds)) kills restart_seconds=
+  read -ra kills <<< "${KILLS:-}"
+  until ((SECONDS > timeout_seconds + 40)) || curl -sf -m 3 -o /dev/null "${host}0:9000/runs/ended"; do
+    sleep 2
+    if ((${#kills[@]} > 0)) && ((SECONDS >= submit_seconds + ${kills[0]#*:})); then
+      # All coordinators ask for the leader before it dies.
+      if [ "${kills[0]%:*}" = "$index" ] || { [ "${kills[0]%:*}" = leader ] && is_leader && sleep 5; }; then
+        kill -KILL "$hopcopy_pid"
+        date +%s.%N >> "$state/kills"
+        restart_seconds=$((SECONDS + restart_delay_seconds))
+      fi
+      kills=("${kills[@]:1}")
+    fi
+    if [ -n "$restart_seconds" ] && ((SECONDS >= restart_seconds)); then
+      start_hopcopy
+      restart_seconds=
+    fi
+  done
 }
 
 run_job() {
-  sleep 20
+  sleep $submit_delay_seconds
   date +%s.%N > "$state/span"
-  timeout "$3" "$1" cp src=s3://source/data west=s3://west/data east=s3://east/data --max-cost "$2" --json \
+  timeout "$timeout_seconds" "$binary" cp src=s3://source/data west=s3://west/data east=s3://east/data --max-cost "$cap" --json \
     --credentials "$build/keys/client.pem" > "$state/job.json" 2> "$state/cp.log"
   echo "exit $?"
   date +%s.%N >> "$state/span"
-  for bucket in west east; do curl -s "127.0.0.1:9000/$bucket?report" > "$state/$bucket.json"; done
+  for bucket in west east work; do curl -s "127.0.0.1:9000/$bucket?report" > "$state/$bucket.json"; done
   curl -s -X PUT -d ended 127.0.0.1:9000/runs/ended
   sleep 8
 }
 
 run_copy() {
-  run=$1 state=$state_root/$1
-  local binary=$2 cap=$3 timeout_seconds=$4
+  run=$1 state=$state_root/$1 binary=$2 cap=$3 timeout_seconds=$4
   shift 4
   mkdir -p "$state" "$log_root/$run"
-  start_processes "$binary" "$@"
-  if ((index == 0)); then
-    run_job "$binary" "$cap" "$timeout_seconds"
-  else
-    until ((SECONDS > timeout_seconds + 40)) || curl -sf -m 3 -o /dev/null "${host}0:9000/runs/ended"; do sleep 2; done
-  fi
+  start_processes "$@"
+  if ((index == 0)); then run_job; else wait_for_job; fi
   is_relay || curl -s '127.0.0.1:9000/?durations' > "$state/durations.json"
   jobs -p | xargs kill 2> /dev/null
   wait
-  # One CPU profile per region suffices.
-  ((position == 1)) || rm -f "$state"/*.pprof
+  # One gateway's CPU profile per region suffices.
+  ((position == 1 || index <= 3)) || rm -f "$state"/*.pprof
   rm -rf "$state/coordinator"
   tar -C "$state" -czf "$log_root/$run/machine.tgz" .
 }

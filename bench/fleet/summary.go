@@ -41,18 +41,35 @@ func (r *run) printResult(output io.Writer) {
 	duration := r.convertToElapsed(r.end)
 	fmt.Fprintf(output, "%v after %.1f s; spent $%v; resent %v bytes\n",
 		r.job["state"], duration, r.job["spent_usd"], r.job["bytes_resent"])
+	for _, m := range r.machines {
+		for _, seconds := range m.killTimes {
+			fmt.Fprintf(output, "killed at %.0f s: %s, %s\n", seconds-float64(r.start.UnixMilli())/1e3, m.role, m.archivePath)
+		}
+	}
 	for _, name := range slices.Sorted(maps.Keys(r.buckets)) {
 		report := r.buckets[name]
-		rates := make([]float64, int(duration)/rateIntervalSeconds+1)
-		for second, byteCount := range report.BytesByUnixSecond {
-			index := min(max(int(second-r.start.Unix()), 0)/rateIntervalSeconds, len(rates)-1)
-			rates[index] += float64(byteCount) * 8e-9 / rateIntervalSeconds
+		if report.WriteRequests > 0 && report.ReceivedBytes == 0 {
+			fmt.Fprintf(output, "%s: %d write requests; %d bytes remain\n", name, report.WriteRequests, report.OtherBytes)
+			continue
 		}
-		report.BytesByUnixSecond = nil
-		fmt.Fprintf(output, "%s: %.2f Gbps from submit to done, %.2f steady; %+v\n  Gbps per %d s: %.1f\n", name,
-			float64(report.PresentBytes)*8e-9/duration, computeSteadyRate(r.buckets[name]), report,
-			rateIntervalSeconds, rates)
+		bitRates := r.computeRates(report.BytesByUnixSecond, 8e-9)
+		objectRates := r.computeRates(report.ObjectsByUnixSecond, 1e-3)
+		report.BytesByUnixSecond, report.ObjectsByUnixSecond = nil, nil
+		fmt.Fprintf(output, "%s: %.2f Gbps from submit to done, %.2f steady; %+v\n", name,
+			float64(report.PresentBytes)*8e-9/duration, computeSteadyRate(r.buckets[name]), report)
+		fmt.Fprintf(output, "  Gbps per %d s: %.1f\n  Thousand objects a second: %.0f\n",
+			rateIntervalSeconds, bitRates, objectRates)
 	}
+}
+
+// computeRates returns factor times the count per second, for each rateIntervalSeconds of the job.
+func (r *run) computeRates(countsByUnixSecond map[int64]int64, factor float64) []float64 {
+	rates := make([]float64, int(r.convertToElapsed(r.end))/rateIntervalSeconds+1)
+	for second, count := range countsByUnixSecond {
+		index := min(max(int(second-r.start.Unix()), 0)/rateIntervalSeconds, len(rates)-1)
+		rates[index] += float64(count) * factor / rateIntervalSeconds
+	}
+	return rates
 }
 
 // computeSteadyRate returns the Gbps between 20% and 90% of a bucket's bytes.
@@ -125,11 +142,20 @@ func (r *run) printPhases(output io.Writer, machinesByRole map[string][]*machine
 func (r *run) printRequests(output io.Writer) {
 	fmt.Fprint(output, "\n| Store request | Count | Median, ms | p99, ms |\n|---|---|---|---|\n")
 	for _, kind := range slices.Sorted(maps.Keys(r.requestCounts)) {
-		var durations []float64
-		for milliseconds, count := range r.requestCounts[kind] {
-			durations = append(durations, slices.Repeat([]float64{float64(milliseconds)}, count)...)
+		histogram, total := r.requestCounts[kind], 0
+		for _, count := range histogram {
+			total += count
 		}
-		fmt.Fprintf(output, "| %s | %d | %.0f | %.0f |\n",
-			kind, len(durations), getQuantile(durations, 0.5), getQuantile(durations, 0.99))
+		var median, p99, fasterCount int
+		for _, milliseconds := range slices.Sorted(maps.Keys(histogram)) {
+			if fasterCount <= total/2 {
+				median = milliseconds
+			}
+			if fasterCount <= total*99/100 {
+				p99 = milliseconds
+			}
+			fasterCount += histogram[milliseconds]
+		}
+		fmt.Fprintf(output, "| %s | %d | %d | %d |\n", kind, total, median, p99)
 	}
 }

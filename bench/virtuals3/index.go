@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"maps"
 	"slices"
 	"strings"
@@ -14,6 +13,8 @@ import (
 const (
 	sourceBucket = "source"
 	pageSize     = 1000
+	// blockLength is the number of dataset objects that a listing skips at once if none is present.
+	blockLength = 4096
 )
 
 // Each message is an S3 error code.
@@ -24,113 +25,177 @@ var (
 	errInvalidPart  = errors.New("InvalidPart")
 )
 
-// Object is an object or a part. Content is kept only for keys outside the dataset.
+// Object is an object or a part. The index has no Key, ETag or Size for an object of the dataset, which all servers compute.
 type Object struct {
 	Key, ETag, Checksum string
-	PartNumber          int
-	Offset, Size        int64
-	IsCorrupt           bool
-	LastModified        time.Time
-	Content             []byte
+	// DatasetIndex is -1 for a key outside the dataset. Only such an object has Contents.
+	DatasetIndex, PartNumber int
+	Offset, Size             int64
+	IsCorrupt                bool
+	// WriteTime is in Unix seconds.
+	WriteTime int64
+	Contents  []ContentReference
 }
 
+type Operation uint8
+
+const (
+	getObject Operation = iota
+	putObject
+	deleteObject
+	listObjects
+	createUpload
+	putPart
+	listParts
+	completeUpload
+	abortUpload
+	getReport
+)
+
 type Request struct {
-	Bucket, UploadID, IfMatch, IfNoneMatch, StartAfter string
+	Operation                              Operation
+	Bucket, UploadID, IfMatch, IfNoneMatch string
 	Object
 	Parts []Object
+	// A listing returns up to MaxKeys other objects after StartAfter that have Key as their prefix,
+	// and up to MaxKeys objects of the dataset from FirstIndex to before EndIndex.
+	StartAfter                    string
+	FirstIndex, EndIndex, MaxKeys int
+}
+
+type Reply struct {
+	ErrorCode, UploadID string
+	Object
+	// Objects has a page of parts, or of keys outside the dataset.
+	Objects []Object
+	// A page of the dataset has differences from the previous entry, which encode in one byte each.
+	IndexDeltas, WriteTimeDeltas []int64
+	// UnusedContents belonged to objects that the request replaced or deleted.
+	UnusedContents []ContentReference
+	Report         *Report
 }
 
 // Report is a bucket's own record of what it received.
 type Report struct {
 	ExpectedObjects, PresentObjects, CorruptObjects, RewrittenObjects int
 	EarlyMarkers, OpenUploads, OtherObjects, WriteRequests            int
-	PresentBytes, ReceivedBytes                                       int64
-	BytesByUnixSecond                                                 map[int64]int64
+	PresentBytes, ReceivedBytes, OtherBytes                           int64
+	BytesByUnixSecond, ObjectsByUnixSecond                            map[int64]int64
 }
 
 type bucket struct {
-	report     Report
-	writeTimes []uint32 // Unix seconds by dataset index; 0 if the object is absent
-	others     map[string]Object
-	otherKeys  []string // sorted
-	uploads    map[string]map[int]Object
+	data          *Dataset
+	report        Report
+	writeTimes    []uint32 // Unix seconds by dataset index; 0 if the object is absent
+	presentCounts []uint16 // by dataset index over blockLength
+	others        map[string]Object
+	otherKeys     []string // sorted
+	uploads       map[string]map[int]Object
+	uploadCount   int
 }
 
-// Index holds the state of all buckets. Its exported methods are net/rpc handlers.
+var handlers = [...]func(*bucket, *Request, *Reply) error{
+	getObject: (*bucket).getObject, putObject: (*bucket).putObject, deleteObject: (*bucket).deleteObject,
+	listObjects: (*bucket).listObjects, createUpload: (*bucket).createUpload, putPart: (*bucket).putPart,
+	listParts: (*bucket).listParts, completeUpload: (*bucket).completeUpload, abortUpload: (*bucket).abortUpload,
+	getReport: (*bucket).getReport,
+}
+
+// Index holds the metadata of the buckets that are assigned to this server.
 type Index struct {
-	mutex       sync.Mutex
-	data        *Dataset
-	buckets     map[string]*bucket
-	uploadCount int
+	mutex   sync.Mutex
+	data    *Dataset
+	buckets map[string]*bucket
 }
 
-// lockBucket locks the index and returns the named bucket, which it creates on first use.
-func (x *Index) lockBucket(name string) *bucket {
+// ApplyBatch is a net/rpc handler. It creates a bucket on first use.
+func (x *Index) ApplyBatch(requests []Request, replies *[]Reply) error {
+	*replies = make([]Reply, len(requests))
 	x.mutex.Lock()
-	if x.buckets[name] == nil {
-		var writeTime uint32
-		if name == sourceBucket {
-			writeTime = sourceWriteTime
+	defer x.mutex.Unlock()
+	for i := range requests {
+		request, reply := &requests[i], &(*replies)[i]
+		if x.buckets[request.Bucket] == nil {
+			x.buckets[request.Bucket] = newBucket(x.data, request.Bucket == sourceBucket)
 		}
-		x.buckets[name] = &bucket{
-			report:     Report{ExpectedObjects: x.data.CountObjects(), BytesByUnixSecond: map[int64]int64{}},
-			writeTimes: slices.Repeat([]uint32{writeTime}, x.data.CountObjects()),
-			others:     map[string]Object{},
-			uploads:    map[string]map[int]Object{},
+		if err := handlers[request.Operation](x.buckets[request.Bucket], request, reply); err != nil {
+			reply.ErrorCode = err.Error()
 		}
 	}
-	return x.buckets[name]
+	return nil
 }
 
-func (x *Index) describeObject(b *bucket, index int) Object {
-	return Object{
-		Key: x.data.FormatKey(
-			index,
-		),
-		Size:         x.data.ComputeSize(index),
-		ETag:         fmt.Sprintf(`"%016x%016x-1"`, x.data.Seed, index),
-		LastModified: time.Unix(int64(b.writeTimes[index]), 0).UTC(),
+func newBucket(data *Dataset, isSource bool) *bucket {
+	b := &bucket{
+		data: data,
+		report: Report{
+			ExpectedObjects:   data.CountObjects(),
+			BytesByUnixSecond: map[int64]int64{}, ObjectsByUnixSecond: map[int64]int64{},
+		},
+		writeTimes:    make([]uint32, data.CountObjects()),
+		presentCounts: make([]uint16, data.CountObjects()/blockLength+1),
+		others:        map[string]Object{},
+		uploads:       map[string]map[int]Object{},
 	}
+	for index := 0; isSource && index < len(b.writeTimes); index++ {
+		b.writeTimes[index] = sourceWriteTime
+		b.presentCounts[index/blockLength]++
+	}
+	return b
 }
 
-func (x *Index) findObject(b *bucket, key string) (Object, bool) {
-	if index := x.data.FindObject(key); index >= 0 {
-		return x.describeObject(b, index), b.writeTimes[index] != 0
+func (b *bucket) findObject(request *Request) (Object, bool) {
+	if index := request.DatasetIndex; index >= 0 {
+		return Object{DatasetIndex: index, WriteTime: int64(b.writeTimes[index])}, b.writeTimes[index] != 0
 	}
-	object, exists := b.others[key]
+	object, exists := b.others[request.Key]
 	return object, exists
 }
 
-func (x *Index) recordWrite(b *bucket, object Object) {
+// checkMatch returns the error of a request with If-Match.
+func (b *bucket) checkMatch(request *Request) error {
+	object, exists := b.findObject(request)
+	switch {
+	case !exists:
+		return errNoSuchKey
+	case object.DatasetIndex >= 0 && request.IfMatch == b.data.FormatETag(object.DatasetIndex):
+	case request.IfMatch != "" && request.IfMatch != object.ETag:
+		return errPrecondition
+	}
+	return nil
+}
+
+func (b *bucket) recordWrite(request *Request) {
 	b.report.WriteRequests++
-	if strings.HasPrefix(object.Key, keyPrefix) {
-		b.report.ReceivedBytes += object.Size
-		b.report.BytesByUnixSecond[time.Now().Unix()] += object.Size
+	if request.DatasetIndex >= 0 || strings.HasPrefix(request.Key, keyPrefix) {
+		b.report.ReceivedBytes += request.Size
+		b.report.BytesByUnixSecond[time.Now().Unix()] += request.Size
 	}
 }
 
-func (x *Index) publishObject(b *bucket, request Request, reply *Object) error {
-	previous, exists := x.findObject(b, request.Key)
-	switch {
-	case request.IfMatch != "" && !exists:
-		return errNoSuchKey
-	case request.IfMatch != "" && request.IfMatch != previous.ETag, request.IfNoneMatch != "" && exists:
+func (b *bucket) publishObject(request *Request, reply *Reply) error {
+	if request.IfMatch != "" {
+		if err := b.checkMatch(request); err != nil {
+			return err
+		}
+	}
+	previous, exists := b.findObject(request)
+	if request.IfNoneMatch != "" && exists {
 		return errPrecondition
 	}
-	index := x.data.FindObject(request.Key)
+	index, now := request.DatasetIndex, time.Now().Unix()
 	if index < 0 {
 		if strings.HasSuffix(request.Key, "/complete.json") && b.report.PresentObjects < b.report.ExpectedObjects {
 			b.report.EarlyMarkers++
 		}
-		*reply = request.Object
-		reply.ETag, reply.LastModified = formatETag(request.Object), time.Now().UTC().Truncate(time.Second)
-		b.others[request.Key] = *reply
+		request.WriteTime = now
+		b.others[request.Key], reply.Object, reply.UnusedContents = request.Object, request.Object, previous.Contents
 		if position, found := slices.BinarySearch(b.otherKeys, request.Key); !found {
 			b.otherKeys = slices.Insert(b.otherKeys, position, request.Key)
 		}
 		return nil
 	}
-	if request.IsCorrupt || request.Size != previous.Size {
+	if request.IsCorrupt || request.Size != b.data.ComputeSize(index) {
 		b.report.CorruptObjects++
 	}
 	if exists {
@@ -138,123 +203,95 @@ func (x *Index) publishObject(b *bucket, request Request, reply *Object) error {
 	} else {
 		b.report.PresentObjects++
 		b.report.PresentBytes += request.Size
+		b.report.ObjectsByUnixSecond[now]++
+		b.presentCounts[index/blockLength]++
 	}
-	b.writeTimes[index] = uint32(time.Now().Unix())
-	*reply = x.describeObject(b, index)
+	b.writeTimes[index] = uint32(now)
+	reply.DatasetIndex = index
 	return nil
 }
 
-// formatETag returns an ETag in the multipart form, which no client takes for an MD5.
-func formatETag(object Object) string {
-	return fmt.Sprintf(`"%08x%012x%012x-1"`, crc32.ChecksumIEEE(object.Content), object.Offset, object.Size)
+func (b *bucket) getObject(request *Request, reply *Reply) error {
+	reply.Object, _ = b.findObject(request)
+	return b.checkMatch(request)
 }
 
-func (x *Index) GetObject(request Request, reply *Object) error {
-	b := x.lockBucket(request.Bucket)
-	defer x.mutex.Unlock()
-	object, exists := x.findObject(b, request.Key)
-	if !exists {
-		return errNoSuchKey
-	}
-	if request.IfMatch != "" && request.IfMatch != object.ETag {
-		return errPrecondition
-	}
-	*reply = object
-	return nil
+func (b *bucket) putObject(request *Request, reply *Reply) error {
+	b.recordWrite(request)
+	return b.publishObject(request, reply)
 }
 
-func (x *Index) PutObject(request Request, reply *Object) error {
-	b := x.lockBucket(request.Bucket)
-	defer x.mutex.Unlock()
-	x.recordWrite(b, request.Object)
-	return x.publishObject(b, request, reply)
-}
-
-func (x *Index) DeleteObject(request Request, _ *Object) error {
-	b := x.lockBucket(request.Bucket)
-	defer x.mutex.Unlock()
-	if index := x.data.FindObject(request.Key); index >= 0 && b.writeTimes[index] != 0 {
+func (b *bucket) deleteObject(request *Request, reply *Reply) error {
+	if index := request.DatasetIndex; index >= 0 && b.writeTimes[index] != 0 {
 		b.writeTimes[index] = 0
+		b.presentCounts[index/blockLength]--
 		b.report.PresentObjects--
-		b.report.PresentBytes -= x.data.ComputeSize(index)
+		b.report.PresentBytes -= b.data.ComputeSize(index)
 	}
 	if position, found := slices.BinarySearch(b.otherKeys, request.Key); found {
 		b.otherKeys = slices.Delete(b.otherKeys, position, position+1)
+		reply.UnusedContents = b.others[request.Key].Contents
 		delete(b.others, request.Key)
 	}
 	return nil
 }
 
-// ListObjects returns up to pageSize+1 objects after request.StartAfter whose keys start with request.Key.
-//
-//nolint:unparam // net/rpc requires the error result.
-func (x *Index) ListObjects(request Request, reply *[]Object) error {
-	b := x.lockBucket(request.Bucket)
-	start := max(request.Key, request.StartAfter+"\x00")
-	var objects []Object
-	position, _ := slices.BinarySearch(b.otherKeys, start)
-	for _, key := range b.otherKeys[position:min(position+pageSize+1, len(b.otherKeys))] {
+func (b *bucket) listObjects(request *Request, reply *Reply) error {
+	position, _ := slices.BinarySearch(b.otherKeys, max(request.Key, request.StartAfter+"\x00"))
+	for _, key := range b.otherKeys[position:min(position+request.MaxKeys, len(b.otherKeys))] {
 		if !strings.HasPrefix(key, request.Key) {
 			break
 		}
 		object := b.others[key]
-		object.Content = nil
-		objects = append(objects, object)
+		object.Contents = nil
+		reply.Objects = append(reply.Objects, object)
 	}
-	end := x.data.SearchKey(request.Key + "\xff")
-	for index, limit := x.data.SearchKey(start), len(objects)+pageSize; index < end && len(objects) <= limit; index++ {
-		if b.writeTimes[index] != 0 {
-			objects = append(objects, x.describeObject(b, index))
+	var previousIndex, previousTime int64
+	for index := request.FirstIndex; index < request.EndIndex && len(reply.IndexDeltas) < request.MaxKeys; index++ {
+		if b.presentCounts[index/blockLength] == 0 {
+			index |= blockLength - 1
+		} else if writeTime := int64(b.writeTimes[index]); writeTime != 0 {
+			reply.IndexDeltas = append(reply.IndexDeltas, int64(index)-previousIndex)
+			reply.WriteTimeDeltas = append(reply.WriteTimeDeltas, writeTime-previousTime)
+			previousIndex, previousTime = int64(index), writeTime
 		}
 	}
-	x.mutex.Unlock()
-	slices.SortFunc(objects, func(a, b Object) int { return strings.Compare(a.Key, b.Key) })
-	*reply = objects[:min(len(objects), pageSize+1)]
 	return nil
 }
 
-func (x *Index) CreateUpload(request Request, uploadID *string) error {
-	b := x.lockBucket(request.Bucket)
-	defer x.mutex.Unlock()
-	x.recordWrite(b, request.Object)
-	x.uploadCount++
-	*uploadID = fmt.Sprint("upload-", x.uploadCount)
-	b.uploads[*uploadID] = map[int]Object{}
+func (b *bucket) createUpload(request *Request, reply *Reply) error {
+	b.recordWrite(request)
+	b.uploadCount++
+	reply.UploadID = fmt.Sprint("upload-", request.Bucket, "-", b.uploadCount)
+	b.uploads[reply.UploadID] = map[int]Object{}
 	return nil
 }
 
-func (x *Index) PutPart(request Request, reply *Object) error {
-	b := x.lockBucket(request.Bucket)
-	defer x.mutex.Unlock()
-	x.recordWrite(b, request.Object)
+func (b *bucket) putPart(request *Request, _ *Reply) error {
+	b.recordWrite(request)
 	if b.uploads[request.UploadID] == nil {
 		return errNoSuchUpload
 	}
-	request.ETag = formatETag(request.Object)
 	b.uploads[request.UploadID][request.PartNumber] = request.Object
-	reply.ETag = request.ETag
 	return nil
 }
 
-// ListParts returns up to pageSize+1 parts after request.PartNumber.
-func (x *Index) ListParts(request Request, reply *[]Object) error {
-	parts := x.lockBucket(request.Bucket).uploads[request.UploadID]
-	defer x.mutex.Unlock()
+// listParts returns up to pageSize+1 parts after request.PartNumber.
+func (b *bucket) listParts(request *Request, reply *Reply) error {
+	parts := b.uploads[request.UploadID]
 	if parts == nil {
 		return errNoSuchUpload
 	}
 	for _, number := range slices.Sorted(maps.Keys(parts)) {
-		if number > request.PartNumber && len(*reply) <= pageSize {
-			*reply = append(*reply, parts[number])
+		if number > request.PartNumber && len(reply.Objects) <= pageSize {
+			reply.Objects = append(reply.Objects, parts[number])
 		}
 	}
 	return nil
 }
 
-func (x *Index) CompleteUpload(request Request, reply *Object) error {
-	b := x.lockBucket(request.Bucket)
-	defer x.mutex.Unlock()
-	x.recordWrite(b, request.Object)
+func (b *bucket) completeUpload(request *Request, reply *Reply) error {
+	b.recordWrite(request)
 	if b.uploads[request.UploadID] == nil {
 		return errNoSuchUpload
 	}
@@ -265,18 +302,16 @@ func (x *Index) CompleteUpload(request Request, reply *Object) error {
 		}
 		request.IsCorrupt = request.IsCorrupt || part.IsCorrupt || part.Offset != request.Size
 		request.Size += part.Size
-		request.Content = append(request.Content, part.Content...)
+		request.Contents = append(request.Contents, part.Contents...)
 	}
-	err := x.publishObject(b, request, reply)
+	err := b.publishObject(request, reply)
 	if err == nil {
 		delete(b.uploads, request.UploadID)
 	}
 	return err
 }
 
-func (x *Index) AbortUpload(request Request, _ *Object) error {
-	b := x.lockBucket(request.Bucket)
-	defer x.mutex.Unlock()
+func (b *bucket) abortUpload(request *Request, _ *Reply) error {
 	if b.uploads[request.UploadID] == nil {
 		return errNoSuchUpload
 	}
@@ -284,11 +319,14 @@ func (x *Index) AbortUpload(request Request, _ *Object) error {
 	return nil
 }
 
-func (x *Index) GetReport(request Request, reply *Report) error {
-	b := x.lockBucket(request.Bucket)
-	defer x.mutex.Unlock()
-	*reply = b.report
-	reply.OpenUploads, reply.OtherObjects = len(b.uploads), len(b.others)
-	reply.BytesByUnixSecond = maps.Clone(b.report.BytesByUnixSecond)
+func (b *bucket) getReport(_ *Request, reply *Reply) error {
+	report := b.report
+	report.OpenUploads, report.OtherObjects = len(b.uploads), len(b.others)
+	report.BytesByUnixSecond = maps.Clone(report.BytesByUnixSecond)
+	report.ObjectsByUnixSecond = maps.Clone(report.ObjectsByUnixSecond)
+	for _, object := range b.others {
+		report.OtherBytes += object.Size
+	}
+	reply.Report = &report
 	return nil
 }

@@ -12,9 +12,9 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httputil"
-	"net/rpc"
 	"net/textproto"
 	"strconv"
 	"strings"
@@ -43,40 +43,37 @@ var (
 // Server speaks path-style S3. It handles payload itself, and sends only metadata to the Index.
 type Server struct {
 	data                 *Dataset
-	indexAddress         string
+	indexes              []*indexClient
 	latency, listLatency time.Duration
 	bytesPerSecond       float64
 
 	durations durationTable
-
-	mutex  sync.Mutex
-	client *rpc.Client
 }
 
-func (s *Server) callIndex(method string, request Request, reply any) (err error) {
-	s.mutex.Lock()
-	if s.client == nil {
-		s.client, err = rpc.DialHTTP("tcp", s.indexAddress)
+// callIndex sends request to the index of its bucket, and completes the reply's object from the dataset.
+func (s *Server) callIndex(operation Operation, request Request) (*Reply, error) {
+	request.Operation = operation
+	if request.DatasetIndex >= 0 {
+		request.Key = ""
 	}
-	client := s.client
-	s.mutex.Unlock()
-	if err == nil {
-		err = client.Call("Index."+method, request, reply)
+	reply, err := s.indexes[crc32.ChecksumIEEE([]byte(request.Bucket))%uint32(len(s.indexes))].apply(request)
+	if err != nil {
+		return nil, err
 	}
-	if errors.Is(err, rpc.ErrShutdown) {
-		s.mutex.Lock()
-		s.client = nil
-		s.mutex.Unlock()
+	deleteContentsLater(reply.UnusedContents)
+	if request.DatasetIndex >= 0 {
+		reply.ETag, reply.Size = s.data.FormatETag(request.DatasetIndex), s.data.ComputeSize(request.DatasetIndex)
 	}
-	return err
+	return reply, nil
 }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if r.URL.Query().Has("durations") {
+	query := r.URL.Query()
+	if query.Has("durations") {
 		s.durations.writeJSON(w)
 		return
 	}
-	if r.URL.Query().Has("size") {
+	if query.Has("size") {
 		fmt.Fprint(w, s.data.SumSizes())
 		return
 	}
@@ -95,26 +92,24 @@ func (s *Server) routeRequest(w http.ResponseWriter, r *http.Request) error {
 		IfNoneMatch: r.Header.Get("If-None-Match"),
 	}
 	request.Bucket, request.Key, _ = strings.Cut(r.URL.Path[1:], "/")
+	request.DatasetIndex = s.data.FindObject(request.Key)
 	request.PartNumber, _ = strconv.Atoi(cmp.Or(query.Get("partNumber"), query.Get("part-number-marker")))
 	if query.Has("list-type") {
 		time.Sleep(s.listLatency)
-		request.Key, request.StartAfter = query.Get(
-			"prefix",
-		), cmp.Or(
-			query.Get("continuation-token"),
-			query.Get("start-after"),
-		)
+		request.Key = query.Get("prefix")
+		request.StartAfter = cmp.Or(query.Get("continuation-token"), query.Get("start-after"))
 		maxKeys, _ := strconv.Atoi(query.Get("max-keys"))
+		request.DatasetIndex = -1
 		return s.listObjects(w, request, query.Get("delimiter"), min(cmp.Or(maxKeys, pageSize), pageSize))
 	}
 	time.Sleep(s.latency)
 	switch {
 	case query.Has("report"):
-		var report Report
-		if err := s.callIndex("GetReport", request, &report); err != nil {
+		reply, err := s.callIndex(getReport, request)
+		if err != nil {
 			return err
 		}
-		return json.NewEncoder(w).Encode(report)
+		return json.NewEncoder(w).Encode(reply.Report)
 	case request.Key == "" && r.Method == http.MethodHead:
 		return nil
 	case request.Key == "", r.Header.Get("X-Amz-Copy-Source") != "", r.Header.Get("X-Amz-Decoded-Content-Length") != "":
@@ -122,21 +117,22 @@ func (s *Server) routeRequest(w http.ResponseWriter, r *http.Request) error {
 	case r.Method == http.MethodPut:
 		return s.putContent(w, r, request)
 	case r.Method == http.MethodPost && query.Has("uploads"):
-		var result struct {
-			UploadID string `xml:"UploadId"`
-		}
-		if err := s.callIndex("CreateUpload", request, &result.UploadID); err != nil {
+		reply, err := s.callIndex(createUpload, request)
+		if err != nil {
 			return err
 		}
-		return writeXML(w, "InitiateMultipartUploadResult", result)
+		return writeXML(w, "InitiateMultipartUploadResult", struct {
+			UploadID string `xml:"UploadId"`
+		}{reply.UploadID})
 	case r.Method == http.MethodPost:
 		return s.completeUpload(w, r, request)
 	case r.Method == http.MethodDelete:
-		method := "DeleteObject"
+		operation := deleteObject
 		if request.UploadID != "" {
-			method = "AbortUpload"
+			operation = abortUpload
 		}
-		return s.callIndex(method, request, new(Object))
+		_, err := s.callIndex(operation, request)
+		return err
 	case request.UploadID != "":
 		return s.listParts(w, request)
 	default:
@@ -153,8 +149,8 @@ func (s *Server) limitRate(start time.Time, byteCount int64) {
 }
 
 func (s *Server) getObject(w http.ResponseWriter, r *http.Request, request Request) error {
-	var object Object
-	if err := s.callIndex("GetObject", request, &object); err != nil {
+	object, err := s.callIndex(getObject, request)
+	if err != nil {
 		return err
 	}
 	first, last, status := int64(0), object.Size-1, http.StatusOK
@@ -163,21 +159,22 @@ func (s *Server) getObject(w http.ResponseWriter, r *http.Request, request Reque
 		w.Header().Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", first, last, object.Size))
 	}
 	w.Header().Set("ETag", object.ETag)
-	w.Header().Set("Last-Modified", object.LastModified.Format(http.TimeFormat))
+	w.Header().Set("Last-Modified", time.Unix(object.WriteTime, 0).UTC().Format(http.TimeFormat))
 	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("Content-Length", fmt.Sprint(last+1-first))
 	w.WriteHeader(status)
 	if r.Method == http.MethodHead {
 		return nil
 	}
-	index := s.data.FindObject(request.Key)
-	if index < 0 {
-		_, _ = w.Write(object.Content[first : last+1])
+	if request.DatasetIndex < 0 {
+		if err := copyContents(w, object.Contents, first, last); err != nil {
+			panic(http.ErrAbortHandler) // The status has been sent.
+		}
 		return nil
 	}
 	buffer := bufferPool.Get().(*[bufferSize]byte)
 	defer bufferPool.Put(buffer)
-	stream, start := s.data.NewKeystream(index, first), time.Now()
+	stream, start := s.data.NewKeystream(request.DatasetIndex, first), time.Now()
 	for offset := first; offset <= last; offset += bufferSize {
 		s.limitRate(start, offset-first)
 		length := min(bufferSize, last+1-offset)
@@ -190,7 +187,7 @@ func (s *Server) getObject(w http.ResponseWriter, r *http.Request, request Reque
 }
 
 // checkContent compares body with the dataset, and sets object.Offset and object.IsCorrupt.
-func (s *Server) checkContent(body io.Reader, index int, object *Object) error {
+func (s *Server) checkContent(body io.Reader, object *Object) error {
 	buffer := bufferPool.Get().(*[bufferSize]byte)
 	defer bufferPool.Put(buffer)
 	var stream cipher.Stream
@@ -205,7 +202,7 @@ func (s *Server) checkContent(body io.Reader, index int, object *Object) error {
 			if object.PartNumber > 1 {
 				object.Offset = s.data.DecodeOffset(content)
 			}
-			stream = s.data.NewKeystream(index, object.Offset)
+			stream = s.data.NewKeystream(object.DatasetIndex, object.Offset)
 		}
 		stream.XORKeyStream(content, content)
 		object.IsCorrupt = object.IsCorrupt || !bytes.Equal(content, zeros[:len(content)])
@@ -223,10 +220,11 @@ func (s *Server) putContent(w http.ResponseWriter, r *http.Request, request Requ
 		request.Size, _ = strconv.ParseInt(r.Header.Get("X-Amz-Decoded-Content-Length"), 10, 64)
 		body = io.TeeReader(httputil.NewChunkedReader(encoded), checksum)
 	}
-	if index := s.data.FindObject(request.Key); index >= 0 {
-		err = s.checkContent(body, index, &request.Object)
+	var content []byte
+	if request.DatasetIndex >= 0 {
+		err = s.checkContent(body, &request.Object)
 	} else {
-		request.Content, err = io.ReadAll(body)
+		content, err = io.ReadAll(body)
 	}
 	if err != nil {
 		return err
@@ -242,14 +240,32 @@ func (s *Server) putContent(w http.ResponseWriter, r *http.Request, request Requ
 		return errors.New("BadDigest")
 	}
 	w.Header().Set(checksumHeader, request.Checksum)
-	method := "PutObject"
-	if request.UploadID != "" {
-		method = "PutPart"
+	if len(content) > 0 {
+		reference, err := putContent(s.indexes[rand.IntN(len(s.indexes))].address, content)
+		if err != nil {
+			return err
+		}
+		request.Contents = []ContentReference{reference}
 	}
-	var object Object
-	err = s.callIndex(method, request, &object)
-	w.Header().Set("ETag", object.ETag)
+	if request.UploadID != "" {
+		request.ETag = formatETag(content, request.Object)
+		w.Header().Set("ETag", request.ETag)
+		_, err := s.callIndex(putPart, request)
+		return err
+	}
+	if request.Checksum = ""; request.DatasetIndex < 0 {
+		request.ETag = formatETag(content, request.Object)
+	}
+	reply, err := s.callIndex(putObject, request)
+	if err == nil {
+		w.Header().Set("ETag", reply.ETag)
+	}
 	return err
+}
+
+// formatETag returns an ETag in the multipart form, which no client takes for an MD5.
+func formatETag(content []byte, object Object) string {
+	return fmt.Sprintf(`"%08x%012x%012x-1"`, crc32.ChecksumIEEE(content), object.Offset, object.Size)
 }
 
 func (s *Server) completeUpload(w http.ResponseWriter, r *http.Request, request Request) error {
@@ -257,54 +273,12 @@ func (s *Server) completeUpload(w http.ResponseWriter, r *http.Request, request 
 	if err := xml.NewDecoder(r.Body).Decode(&body); err != nil {
 		return err
 	}
-	request.Parts = body.Part
-	var object Object
-	if err := s.callIndex("CompleteUpload", request, &object); err != nil {
+	request.Parts, request.ETag = body.Part, formatETag(fmt.Append(nil, body.Part), request.Object)
+	reply, err := s.callIndex(completeUpload, request)
+	if err != nil {
 		return err
 	}
-	return writeXML(w, "CompleteMultipartUploadResult", struct{ ETag string }{object.ETag})
-}
-
-func (s *Server) listObjects(w http.ResponseWriter, request Request, delimiter string, maxKeys int) error {
-	if isSourceListing(request) {
-		return s.listSource(w, request, delimiter, maxKeys)
-	}
-	type content struct {
-		Key, ETag    string
-		Size         int64
-		LastModified time.Time
-	}
-	var result struct {
-		IsTruncated           bool
-		NextContinuationToken string `xml:",omitempty"`
-		Contents              []content
-		CommonPrefixes        []struct{ Prefix string }
-	}
-	for hasMore := true; hasMore; {
-		var objects []Object
-		if err := s.callIndex("ListObjects", request, &objects); err != nil {
-			return err
-		}
-		hasMore = len(objects) > pageSize
-		for _, object := range objects {
-			if object.Key <= request.StartAfter {
-				continue
-			}
-			if len(result.Contents)+len(result.CommonPrefixes) == maxKeys {
-				result.IsTruncated, result.NextContinuationToken = true, request.StartAfter
-				return writeXML(w, "ListBucketResult", result)
-			}
-			if name, _, found := strings.Cut(object.Key[len(request.Key):], delimiter); found && delimiter != "" {
-				prefix := request.Key + name + delimiter
-				result.CommonPrefixes = append(result.CommonPrefixes, struct{ Prefix string }{prefix})
-				request.StartAfter = prefix + "\U0010FFFF"
-			} else {
-				result.Contents = append(result.Contents, content{object.Key, object.ETag, object.Size, object.LastModified})
-				request.StartAfter = object.Key
-			}
-		}
-	}
-	return writeXML(w, "ListBucketResult", result)
+	return writeXML(w, "CompleteMultipartUploadResult", struct{ ETag string }{reply.ETag})
 }
 
 func (s *Server) listParts(w http.ResponseWriter, request Request) error {
@@ -313,10 +287,11 @@ func (s *Server) listParts(w http.ResponseWriter, request Request) error {
 		ETag, ChecksumCRC32C string
 		Size                 int64
 	}
-	var parts []Object
-	if err := s.callIndex("ListParts", request, &parts); err != nil {
+	reply, err := s.callIndex(listParts, request)
+	if err != nil {
 		return err
 	}
+	parts := reply.Objects
 	result := struct {
 		IsTruncated          bool
 		NextPartNumberMarker int
