@@ -49,7 +49,7 @@ func (s *Server) StartProxy(t *testing.T) *Proxy {
 	}.SignWithSharedKey(credential)
 	require.NoError(t, err)
 	p := &Proxy{Server: *s, upstream: s, sasToken: token.Encode()}
-	p.transport = http.Transport{DisableCompression: true, DisableKeepAlives: true}
+	p.transport = http.Transport{DialContext: DialServer, DisableCompression: true, DisableKeepAlives: true}
 	p.SetHandler((*Exchange).ForwardRequest)
 	listener := httptest.NewServer(http.HandlerFunc(p.serveRequest))
 	t.Cleanup(listener.Close)

@@ -27,6 +27,9 @@ func (c *Cloud) StartStore(scheme, region string) *bucketserver.Server {
 			request.Out.Host = request.In.Host // It is signed.
 		}
 	}}
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.DialContext = bucketserver.DialServer
+	proxy.Transport = transport
 	proxy.ErrorLog = log.New(io.Discard, "", 0) // VMs die during their requests.
 	server.Address = c.StartServer(proxy)
 	return &server

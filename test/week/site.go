@@ -177,7 +177,9 @@ func (s *Site) startBucketServers(ctx context.Context) error {
 		request.Out.URL.Scheme, request.Out.URL.Host = "http", cmp.Or(serversByBucket[bucket], sourceServer).Address
 	}}
 	// Without MaxConnsPerHost, the 100 gateways of a backlog exhaust the file descriptors of this process.
-	proxy.Transport = &http.Transport{MaxConnsPerHost: 256, MaxIdleConnsPerHost: 256, DisableCompression: true}
+	proxy.Transport = &http.Transport{
+		DialContext: bucketserver.DialServer, MaxConnsPerHost: 256, MaxIdleConnsPerHost: 256, DisableCompression: true,
+	}
 	proxy.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
 	proxy.ErrorLog = log.New(io.Discard, "", 0) // Gateways are killed during their requests.
 	delayed := &http.Server{Handler: http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {

@@ -19,7 +19,7 @@ func dialServer(ctx context.Context, network, address string) (net.Conn, error) 
 	if err != nil {
 		return nil, err
 	}
-	return blockConn{conn}, nil
+	return blockConn{socketio.DeferWriteErrors(conn)}, nil
 }
 
 // dialTLSServer is not used for a server behind a proxy, for which package http adds TLS itself.
@@ -43,7 +43,7 @@ func dialTLSServer(ctx context.Context, network, address string, rootCAs *x509.C
 		}
 		return nil, err
 	}
-	return blockConn{secured}, nil
+	return blockConn{socketio.DeferWriteErrors(secured)}, nil
 }
 
 var errHandshakeTimeout = fmt.Errorf("no TLS handshake within %v", connectTimeout)

@@ -74,7 +74,9 @@ func newFixture(t *testing.T, server *bucketserver.Server) *fixture {
 	require.NoError(t, server.CreateBucket(t.Context(), name))
 	f := &fixture{scheme: server.Scheme, location: server.Scheme + "://" + name + "/run 42"}
 	forwarder := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: server.Address})
-	forwarder.Transport = &http.Transport{DisableCompression: true, DisableKeepAlives: true}
+	forwarder.Transport = &http.Transport{
+		DialContext: bucketserver.DialServer, DisableCompression: true, DisableKeepAlives: true,
+	}
 	proxy := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		if !f.countRequest(request) {
 			t.Errorf("%s %s was sent before it was metered", request.Method, request.URL)

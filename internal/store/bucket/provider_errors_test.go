@@ -123,11 +123,6 @@ func TestConflictOfACompletionStartsAnotherUpload(t *testing.T) {
 		e.RespondWithError(http.StatusConflict, "ConditionalRequestConflict", "initiate the upload again")
 	})
 	large.RequireCompletionError(t, writer, store.ErrIncomplete)
-	// The server rejects a part of the old upload before it has read it, and the proxy can lose that reply to the reset.
-	b.interceptOnce(func(e *bucketserver.Exchange) bool { return e.Request.URL.Query().Has("partNumber") },
-		func(e *bucketserver.Exchange) {
-			e.RespondWithError(http.StatusNotFound, "NoSuchUpload", "the upload does not exist")
-		})
 	large.PutParts(t, writer, 0, 1)
 	large.CompleteUpload(t, writer)
 }
