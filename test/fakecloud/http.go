@@ -1,9 +1,11 @@
 package fakecloud
 
 import (
+	"bytes"
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 )
@@ -81,6 +83,11 @@ func (c *Cloud) buildHandler() http.Handler {
 
 func (c *Cloud) wrapHandler(authorization string, serve handler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, received *http.Request) {
+		body, err := io.ReadAll(received.Body)
+		if err != nil {
+			panic(http.ErrAbortHandler) // The client died during the request, which a provider does not execute.
+		}
+		received.Body = io.NopCloser(bytes.NewReader(body))
 		decoded := request{Request: received}
 		_ = received.ParseForm()
 		_ = json.NewDecoder(received.Body).Decode(&decoded.body)
