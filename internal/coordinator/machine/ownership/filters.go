@@ -96,13 +96,13 @@ func (r *Recipients) findPrevious(d *delivery, list recipientList) (*delivery, s
 	), scopeChildren
 }
 
-// findLaterRestriction returns the partner's last delivery of keys of the source of c, if that is restricted, and c
-// starts a new mapping after an older, unrestricted delivery.
+// findLaterRestriction returns the partner's last delivery from a source that is related to that of c, if it is
+// restricted, and c follows an older, unrestricted delivery.
 func (r *Recipients) findLaterRestriction(c *recipient) *delivery {
-	if c.previous == nil || c.previous.filter.IsRestricted() || c.previous.getMappingScope() == c.getMappingScope() {
+	if c.previous == nil || c.previous.filter.IsRestricted() {
 		return nil
 	}
-	last := r.findLast(c.getPartnerScope(), c.hasNestedSource)
+	last := r.findLast(c.getPartnerScope(), c.hasRelatedSource)
 	if last == nil || !last.filter.IsRestricted() || !last.getTime().After(c.previous.getTime()) {
 		return nil
 	}

@@ -306,6 +306,22 @@ func TestOlderUnrestrictedDeliveryHidesNoRestrictionOfAPartner(t *testing.T) {
 	require.NoError(t, newRecipientFixture("from=reports a:D:**; a:I:-S2/,**").checkJob("from=reports a:D:**"))
 }
 
+func TestOutdatedFileDoesNotContinueAPartnersFormerUnrestrictedDelivery(t *testing.T) {
+	const movedPartnerText = "partner a has another destination and another filter"
+	const history = "a:D:**; a:I:-S2/,**"
+	requireVerdicts(t, history, map[string]string{
+		"a:D:**":               movedPartnerText,
+		"from=runs/2 a:D/2:**": movedPartnerText,
+		"a:D:-S2/,**":          "",
+		"a:I:-S2/,**":          "",
+		"second:D:**":          "",
+	})
+	requireVerdicts(t, "from=runs/41 a:D/41:**; from=runs/42 a:I/42:-S2/,**",
+		map[string]string{"from=runs/43 a:D/43:**": movedPartnerText, "from=runs/43 a:I/43:-S2/,**": ""})
+	// Two standing deliveries need two names.
+	requireVerdicts(t, history+"; second:D:**; a:I:-S2/,**", map[string]string{"second:D:**": "", "a:I:-S2/,**": ""})
+}
+
 func TestLaterWithdrawalBindsAnUnfinishedJobUnlessItIsRejected(t *testing.T) {
 	f := newRecipientFixture("a:A:**")
 	job := f.addJob("resend a:A:**", hopcopyv1.JobState_JOB_STATE_PAUSED).Job
