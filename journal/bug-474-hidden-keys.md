@@ -41,9 +41,29 @@ A model testing those corrections found two more.
 
 - **A job was `done` without an empty source file**, if only the destination had keys below its name. The last correction omitted every empty object in a conflict, as if it marked a directory.
   Now only keys at the source make it a marker, and any other fails by name. Test: `TestEmptyFileFailsIfOnlyTheMinIODestinationHasKeysBelowIt`.
-- **Still open: a delete marker hides keys too.** In a versioned bucket, the errors' advice to delete the object leaves one. `HEAD` then answers 404, which `IsHiddenPrefix` takes for absence.
-  At a destination, the job is `done`, the listing has 0 of 20 keys, and each rerun copies all 20 again. At a source (seen once), the job failed with "state was lost in 6 listing passes".
-  - The two errors, the warning and the manual now name the versions and delete markers. That is no fix, and none was attempted.
-  - A fix needs two parts. `IsHiddenPrefix` must recognize a delete marker, perhaps by the `x-amz-delete-marker` header of the 404 (not tested on MinIO).
-    And `findConflicts` takes the objects inside its range from a listing, which has no delete markers, so it needs a `HEAD` for each directory or a listing of versions, which needs another permission.
-  - Test: `TestKnownBugMinIODeleteMarkerHidesKeys`.
+- **A delete marker hid keys too.** In a versioned bucket, the errors' advice to delete the object leaves one. `HEAD` then answers 404, which `IsHiddenPrefix` took for absence.
+  At a destination, the job was `done`, the listing had 0 of 20 keys, and each rerun copied all 20 again. At a source (seen once), the job failed with "state was lost in 6 listing passes".
+  - Fix: a 404 with `x-amz-delete-marker` counts as a hiding object. `findConflicts` looks up each directory of the new keys, because a listing has no delete markers.
+  - Rejected: a listing of versions, which needs another permission.
+  - Cost: on MinIO, one concurrent `HEAD` for each directory with new keys in a range.
+  - Test: `TestKeysBelowAMinIODeleteMarkerAreNeitherCreatedNorTakenForAbsent`.
+
+## No request lists a hidden key
+
+A model read the server's source at 827004cd (release 2025-01-20). At 7aac2a2c (February 2026), the walk differs only in its handling of a cancellation.
+Every listing of objects or versions, the batch jobs, replication and healing get their names from `WalkDir` in `cmd/metacache-walk.go`. A request controls four of its inputs:
+
+| Input | Why it cannot reach a key below the object `D` |
+|---|---|
+| A base directory above `D`, with or without a delimiter | The walk reads `D/xl.meta` and emits the object. It descends only into an entry without that file |
+| The base directory `D/` | The walk returns "not found" at once if `D/xl.meta` exists, before it applies any filter |
+| A name prefix or a marker, either of which would filter out `xl.meta` | Both apply only inside a directory that the walk has entered |
+| The base directory `D/sub/` | It works, but needs the whole name `sub`: the base is the prefix up to its last slash. A prefix with `//`, `.` or `..` is rejected |
+
+The early return is skipped only if the directory object `D/` exists too. Creating that would write to the source.
+No response shows that such keys exist, either: `HEAD` of `D/` reads only the directory object. So a job cannot tell a MinIO source with hidden keys from one without.
+
+| Conservative rule | Why it was not adopted |
+|---|---|
+| Refuse every MinIO source | It ends all use of such a source, with no remedy |
+| Fail each empty object without an extension | No job could copy `_SUCCESS` or a lock file. An object with content or a delete marker would still hide keys |

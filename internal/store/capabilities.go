@@ -45,7 +45,8 @@ type PrefixProber interface {
 type KeyHider interface {
 	// HidesKeys reports, without a request, whether the server has that defect.
 	HidesKeys() bool
-	// IsHiddenPrefix reports whether an object has the name of prefix, which ends in "/" or is "" for the root.
+	// IsHiddenPrefix reports whether an object or a delete marker has the name of prefix, which ends in "/" or is "" for
+	// the root.
 	IsHiddenPrefix(ctx context.Context, prefix string) (bool, error)
 }
 

@@ -112,8 +112,8 @@ func TestKnownBugMinIOSourceHidesAKeyWithoutAReceipt(t *testing.T) {
 	require.ErrorContains(t, err, "404")
 }
 
-// HEAD of a delete marker answers 404, so the job takes the hidden key for an absent one.
-func TestKnownBugMinIODeleteMarkerHidesKeys(t *testing.T) {
+// The delete marker that a versioned bucket keeps of an object hides the same keys, and no listing of objects has it.
+func TestKeysBelowAMinIODeleteMarkerAreNeitherCreatedNorTakenForAbsent(t *testing.T) {
 	f := newFixture(t)
 	server, minio := f.startBucketServer(bucketserver.MinIO, "relay")
 	f.CLI.Environment = append(f.CLI.Environment, server.ListEnvironment()...)
@@ -127,16 +127,26 @@ func TestKnownBugMinIODeleteMarkerHidesKeys(t *testing.T) {
 		Bucket: new("data"), VersioningConfiguration: &types.VersioningConfiguration{Status: "Enabled"},
 	})
 	require.NoError(t, err)
-	minio.putObjects(map[string][]byte{"lane1": nil})
-	_, err = client.DeleteObject(f.Ctx, &s3.DeleteObjectInput{Bucket: new("data"), Key: new("run/lane1")})
-	require.NoError(t, err)
-	source := t.TempDir()
-	require.NoError(t, os.Mkdir(filepath.Join(source, "lane1"), 0o755))
-	require.NoError(t, os.WriteFile(filepath.Join(source, "lane1", "reads"), []byte{1}, 0o644))
-	for range 2 {
-		statuses := f.getAllStatuses(f.copyLocations(0, "aws:source="+source, "aws:relay=s3://data/run"))
-		require.Equal(t, "copied", statuses["lane1/reads"])
+	putDeleteMarker := func(key string) {
+		minio.putObjects(map[string][]byte{key: nil})
+		_, err := client.DeleteObject(f.Ctx, &s3.DeleteObjectInput{Bucket: new("data"), Key: new("run/" + key)})
+		require.NoError(t, err)
 	}
+	const location = "aws:relay=s3://data/run"
+	source := t.TempDir()
+	for _, directory := range []string{"lane1", "lane2"} {
+		require.NoError(t, os.Mkdir(filepath.Join(source, directory), 0o755))
+		require.NoError(t, os.WriteFile(filepath.Join(source, directory, "reads"), []byte{1}, 0o644))
+	}
+	putDeleteMarker("lane2")
+	require.Equal(t, map[string]string{"lane1/reads": "copied", "lane2/reads": "failed"},
+		f.getAllStatuses(f.copyLocations(1, "aws:source="+source, location)))
+
+	putDeleteMarker("lane1")
+	require.Equal(t, map[string]string{"lane1/reads": "unchanged", "lane2/reads": "failed"},
+		f.getAllStatuses(f.copyLocations(1, "aws:source="+source, location)))
+	require.Equal(t, map[string]string{"lane1/reads": "copied"},
+		f.getAllStatuses(f.copyLocations(0, location, "aws:source="+t.TempDir())))
 }
 
 func (f *fixture) getAllStatuses(job harness.Job) map[string]string {

@@ -80,8 +80,8 @@ func rejectParent(entry *manifest.Entry, mask uint32) {
 	}
 }
 
-// findConflicts answers a request with FindsConflicts. It lists the keys that the entries span, and looks up only the
-// names of their directories that precede that range.
+// findConflicts answers a request with FindsConflicts. It lists the keys that the entries span, and looks up the name
+// of each of their directories, because a listing has no delete markers.
 func (r *InventoryServer) findConflicts(ctx context.Context, entries []manifest.Entry,
 ) (*wire.InspectObjectsResponse, error) {
 	response := &wire.InspectObjectsResponse{}
@@ -90,21 +90,24 @@ func (r *InventoryServer) findConflicts(ctx context.Context, entries []manifest.
 		return response, nil
 	}
 	keys := store.KeyRange{StartAfter: entries[0].Key}
-	// isHidden has the prefix of each directory of the entries.
-	isHidden := map[string]bool{"": false}
+	prefixes, prefixIndexes := []string{""}, map[string]int{}
 	for i := range entries {
 		keys.LastKey = max(keys.LastKey, selection.FindDirectoryEnd(entries[i].Key+"/"))
 		for prefix := range manifest.IterateParents(entries[i].Key) {
-			isHidden[prefix] = false
-		}
-	}
-	for prefix := range isHidden {
-		if strings.TrimSuffix(prefix, "/") <= keys.StartAfter {
-			var err error
-			if isHidden[prefix], err = hider.IsHiddenPrefix(ctx, prefix); err != nil {
-				return nil, fmt.Errorf("look for an object that hides %q: %w", prefix, err)
+			if _, isKnown := prefixIndexes[prefix]; !isKnown {
+				prefixIndexes[prefix], prefixes = len(prefixes), append(prefixes, prefix)
 			}
 		}
+	}
+	isHidden := make([]bool, len(prefixes))
+	err := r.hasher.visitObjects(ctx, len(prefixes), func(ctx context.Context, index int) (err error) {
+		if isHidden[index], err = hider.IsHiddenPrefix(ctx, prefixes[index]); err != nil {
+			return fmt.Errorf("look for an object that hides %q: %w", prefixes[index], err)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	isParent := make([]bool, len(entries))
 	for object, err := range r.destination.List(ctx, keys) {
@@ -113,9 +116,6 @@ func (r *InventoryServer) findConflicts(ctx context.Context, entries []manifest.
 		} else if object.Kind == store.KindDirectory {
 			continue
 		}
-		if _, isDirectory := isHidden[object.Key+"/"]; isDirectory {
-			isHidden[object.Key+"/"] = true
-		}
 		for prefix := range manifest.IterateParents(object.Key) {
 			if index, isFound := manifest.SearchEntries(entries, strings.TrimSuffix(prefix, "/")); isFound {
 				isParent[index] = true
@@ -123,9 +123,9 @@ func (r *InventoryServer) findConflicts(ctx context.Context, entries []manifest.
 		}
 	}
 	for i := range entries {
-		isBelowObject := isHidden[""]
+		isBelowObject := isHidden[0]
 		for prefix := range manifest.IterateParents(entries[i].Key) {
-			isBelowObject = isBelowObject || isHidden[prefix]
+			isBelowObject = isBelowObject || isHidden[prefixIndexes[prefix]]
 		}
 		if isBelowObject || isParent[i] {
 			response.Objects = append(response.Objects, &wire.InspectedObject{Index: uint32(i), IsHidden: isBelowObject})

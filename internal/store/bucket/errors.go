@@ -20,6 +20,8 @@ var (
 	ErrConfiguration = fmt.Errorf("%w as configured", store.ErrUnavailable)
 	// ErrRetained is the cause of an *store.ObjectError whose object may be neither replaced nor deleted.
 	ErrRetained = errors.New("a retention policy or a hold protects the object")
+	// ErrDeleteMarker means that the newest version of a name is a delete marker.
+	ErrDeleteMarker = fmt.Errorf("%w", store.ErrNotFound)
 	// ErrUnsupported means that the server does not implement the request.
 	ErrUnsupported = fmt.Errorf("%w: not implemented", store.ErrUnavailable)
 )

@@ -26,5 +26,5 @@ func (l *objectLister) IsHiddenPrefix(ctx context.Context, prefix string) (bool,
 	if store.IsObjectError(err) || prefix == "" && errors.Is(err, ErrDenied) {
 		return false, nil
 	}
-	return err == nil, ignoreNotFound(err)
+	return err == nil || errors.Is(err, ErrDeleteMarker), ignoreNotFound(err)
 }

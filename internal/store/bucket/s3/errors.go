@@ -2,6 +2,7 @@ package s3
 
 import (
 	"errors"
+	"net/http"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
@@ -68,7 +69,11 @@ func classifyError(err error) error {
 		}
 	}
 	if responseErr, hasResponse := errors.AsType[*smithyhttp.ResponseError](err); hasResponse {
-		return bucket.ClassifyStatus(responseErr.HTTPStatusCode())
+		status := responseErr.HTTPStatusCode()
+		if status == http.StatusNotFound && responseErr.Response.Header.Get("X-Amz-Delete-Marker") == "true" {
+			return bucket.ErrDeleteMarker
+		}
+		return bucket.ClassifyStatus(status)
 	}
 	return nil
 }
