@@ -46,7 +46,16 @@ func (r *InventoryServer) applyOtherConsumptions(ctx context.Context, inspection
 	})
 }
 
-// applyDeletions makes each consumed copy absent that a job of any root may have deleted since its receipt.
+// OtherDeletions describes one key in the roots above and below the destination.
+type OtherDeletions struct {
+	// Receipts holds the results of receipt.LookupDeletions that are not zero.
+	Receipts []receipt.Receipt
+	// HasUnreadableRoot means that Receipts may lack a deletion.
+	HasUnreadableRoot bool
+}
+
+// applyDeletions makes each consumed copy absent that a job of any root may have deleted since its receipt, and
+// unreadable if such a root's records are.
 func (r *InventoryServer) applyDeletions(ctx context.Context, inspections []*inspection) error {
 	consumed := slices.DeleteFunc(
 		slices.Clone(inspections),
@@ -68,10 +77,14 @@ func (r *InventoryServer) applyDeletions(ctx context.Context, inspections []*ins
 	}
 	for index, i := range consumed {
 		mayFollow := func(deletion receipt.Receipt) bool { return deletion.MayFollow(&i.stored) }
-		if mayFollow(ownDeletions[index]) || slices.ContainsFunc(deletions[index], mayFollow) {
-			*i.result = wire.InspectedObject{Index: i.result.Index, StagedExtents: i.result.StagedExtents}
-			*i = inspection{InventoryServer: r, entry: i.entry, result: i.result, copy: decision.CopyAbsent}
+		state := decision.CopyUnreadable
+		if mayFollow(ownDeletions[index]) || slices.ContainsFunc(deletions[index].Receipts, mayFollow) {
+			state = decision.CopyAbsent
+		} else if !deletions[index].HasUnreadableRoot {
+			continue
 		}
+		*i.result = wire.InspectedObject{Index: i.result.Index, StagedExtents: i.result.StagedExtents}
+		*i = inspection{InventoryServer: r, entry: i.entry, result: i.result, copy: state}
 	}
 	return nil
 }

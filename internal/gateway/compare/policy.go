@@ -50,8 +50,8 @@ type Policy struct {
 	// directories above and below the destination's root, as if they were its own. With DeletesExcluded, each receipt
 	// from another source adds one that has only its key.
 	FindOtherReceipts func(ctx context.Context, keys []string) ([][]receipt.Receipt, error)
-	// FindOtherDeletions, if set, returns the results of receipt.LookupDeletions for each of keys in those directories.
-	FindOtherDeletions func(ctx context.Context, keys []string) ([][]receipt.Receipt, error)
+	// FindOtherDeletions, if set, returns one result for each of keys in those directories.
+	FindOtherDeletions func(ctx context.Context, keys []string) ([]OtherDeletions, error)
 }
 
 // NewPolicy returns the policy of spec at one destination.

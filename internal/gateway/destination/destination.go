@@ -74,6 +74,8 @@ type Destination struct {
 	hasEnclosingRoot atomic.Pointer[bool]
 	// hasKeptCopy means that warnOfKeptCopy has warned.
 	hasKeptCopy atomic.Bool
+	// hasUnreadableRoot means that warnOfUnreadableRoot has warned.
+	hasUnreadableRoot atomic.Bool
 	// hasKeptSentinel is set once warnOfKeptSentinel has warned.
 	hasKeptSentinel atomic.Bool
 	// hasWithdrawnMarker means that this gateway has fenced the withdrawal of a nested copy's marker.

@@ -2,7 +2,6 @@ package destination
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"path"
@@ -84,13 +83,18 @@ func (d *Destination) hasOtherRoots(ctx context.Context) (bool, error) {
 		if isFound || d.computeSourceID(root) == "" {
 			continue
 		}
+		isListed := false
 		err := d.useOtherRoot(ctx, root, func(opened store.Store) error {
 			for _, err := range receipt.ListFiles(opened).Iterate(ctx) {
-				isFound = err == nil
+				isFound, isListed = err == nil, err == nil
 				return err
 			}
+			isListed = true
 			return nil
 		})
+		if err == nil && !isListed {
+			isFound, err = d.mayHaveDeletions(ctx, root)
+		}
 		if err != nil {
 			return false, err
 		}
@@ -146,7 +150,7 @@ func (d *Destination) useOtherRoot(ctx context.Context, root otherRoot, use func
 		defer opened.Close()
 		err = use(opened)
 	}
-	if errors.Is(err, store.ErrOutage) || err != nil && isInterrupted(ctx, err) {
+	if err != nil && !isPermanentFailure(ctx, err) {
 		return fmt.Errorf("directory %q: %w", root.url, err)
 	}
 	return nil

@@ -24,6 +24,8 @@ type markerSuspender struct {
 	pass  uint32
 	// pendingNames holds the files of the nested roots. It is nil until the enclosing roots' markers are suspended.
 	pendingNames map[string]bool
+	// nestedNames is the first value of pendingNames in pass. It is replaced, never modified.
+	nestedNames map[string]bool
 }
 
 // useSuspension only warns if root has a marker that the job may not change.
@@ -120,7 +122,7 @@ func (d *Destination) suspendOtherMarkers(ctx context.Context, pass *wire.Pass, 
 				return err
 			}
 		}
-		s.pendingNames = maps.Clone(found.nestedNames)
+		s.nestedNames, s.pendingNames = found.nestedNames, maps.Clone(found.nestedNames)
 		s.pass = pass.GetNumber()
 	}
 	if len(s.pendingNames) == 0 {

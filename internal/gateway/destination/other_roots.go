@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/hopcopy/hopcopy/internal/gateway/compare"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
 	"github.com/hopcopy/hopcopy/internal/job/receipt"
@@ -30,16 +31,26 @@ func (d *Destination) findOtherReceipts(ctx context.Context, keys []string) ([][
 }
 
 // findOtherDeletions implements compare.Policy.FindOtherDeletions. keys ascend.
-func (d *Destination) findOtherDeletions(ctx context.Context, keys []string) ([][]receipt.Receipt, error) {
-	found := make([][]receipt.Receipt, len(keys))
+func (d *Destination) findOtherDeletions(ctx context.Context, keys []string) ([]compare.OtherDeletions, error) {
+	found := make([]compare.OtherDeletions, len(keys))
 	return found, d.visitOtherRoots(keys, func(root otherRoot, start, end int) error {
 		deletions, err := d.lookUpInRoot(ctx, root, keys[start:end], receipt.LookupDeletions)
 		for i, deletion := range deletions {
 			if deletion.Key != "" {
-				found[start+i] = append(found[start+i], deletion)
+				found[start+i].Receipts = append(found[start+i].Receipts, deletion)
 			}
 		}
-		return err
+		if !isPermanentFailure(ctx, err) {
+			return err
+		}
+		if mayHaveDeletions, checkErr := d.mayHaveDeletions(ctx, root); !mayHaveDeletions {
+			return checkErr
+		}
+		d.warnOfUnreadableRoot(root, err)
+		for i := start; i < end; i++ {
+			found[i].HasUnreadableRoot = true
+		}
+		return nil
 	})
 }
 
@@ -124,7 +135,9 @@ func (r otherRoot) convertKeys(keys []string) []string {
 func (d *Destination) addOtherReceipts(ctx context.Context, root otherRoot, keys []string, found [][]receipt.Receipt,
 ) error {
 	receipts, err := d.lookUpInRoot(ctx, root, keys, lookUpReceipts)
-	if len(receipts) == 0 {
+	if isPermanentFailure(ctx, err) {
+		return nil // The credentials need not grant access to root, and a missing receipt permits no deletion.
+	} else if len(receipts) == 0 {
 		return err
 	}
 	source := proto.CloneOf(d.config.Assignment.GetSpec().GetSource())
@@ -143,7 +156,7 @@ func (d *Destination) addOtherReceipts(ctx context.Context, root otherRoot, keys
 	return nil
 }
 
-// lookUpInRoot returns the result of lookUp for keys, converted to those of root. It ignores a root that denies access.
+// lookUpInRoot returns the result of lookUp for keys, converted to those of root.
 func (d *Destination) lookUpInRoot(ctx context.Context, root otherRoot, keys []string,
 	lookUp func(context.Context, store.Metadata, []string) ([]receipt.Receipt, error),
 ) (receipts []receipt.Receipt, _ error) {
@@ -157,10 +170,15 @@ func (d *Destination) lookUpInRoot(ctx context.Context, root otherRoot, keys []s
 		defer opened.Close()
 		receipts, err = lookUp(ctx, opened, root.convertKeys(keys))
 	}
-	if errors.Is(err, store.ErrOutage) || isInterrupted(ctx, err) {
+	if err != nil {
 		return nil, fmt.Errorf("read the receipts in %q: %w", root.url, err)
 	}
 	return receipts, nil
+}
+
+// isPermanentFailure reports whether err, from another root, is an error that no retry of the task would remove.
+func isPermanentFailure(ctx context.Context, err error) bool {
+	return err != nil && !errors.Is(err, store.ErrOutage) && !isInterrupted(ctx, err)
 }
 
 func lookUpReceipts(ctx context.Context, destination store.Metadata, keys []string) ([]receipt.Receipt, error) {

@@ -105,6 +105,9 @@ func (d *Destination) prepareDeletions(ctx context.Context, target store.Store, 
 	if err := d.removeOtherClaims(ctx, entries, receipts); err != nil {
 		return err
 	}
+	if err := d.announceDeletions(ctx, entries); err != nil {
+		return err
+	}
 	if err := d.recoverReceipts(ctx, target, id, entries, receipts); err != nil {
 		return err
 	}
