@@ -10,8 +10,9 @@ type resource struct {
 	remaining float64
 	// isLimit is set once the resource has kept a flow below its demand.
 	isLimit bool
-	// demand is scratch space of fillFlows.
-	demand float64
+	// demand and isListed are scratch space of fillFlows.
+	isListed bool
+	demand   float64
 }
 
 // usage is the amount of a resource that one chunk byte consumes.
@@ -56,14 +57,14 @@ func allocateFlows(flows []*flow) {
 func fillFlows(flows []*flow) {
 	const tolerance = 1e-9
 	flows = slices.DeleteFunc(flows, func(f *flow) bool { return f.demand <= 0 })
+	var resources []*resource
+	defer func() { clearDemands(resources) }()
 	for unfilled := 1.0; len(flows) > 0; {
-		sumDemands(flows)
+		resources = sumDemands(flows, resources)
 		fraction := unfilled
-		for _, f := range flows {
-			for _, u := range f.usages {
-				if r := u.resource; r.remaining < fraction*r.demand {
-					fraction = max(r.remaining/r.demand, 0)
-				}
+		for _, r := range resources {
+			if r.remaining < fraction*r.demand {
+				fraction = max(r.remaining/r.demand, 0)
 			}
 		}
 		for _, f := range flows {
@@ -80,16 +81,25 @@ func fillFlows(flows []*flow) {
 	}
 }
 
-func sumDemands(flows []*flow) {
+// sumDemands sets the demand of each resource of flows, and returns those resources. It overwrites its previous result.
+func sumDemands(flows []*flow, previous []*resource) []*resource {
+	clearDemands(previous)
+	resources := previous[:0]
 	for _, f := range flows {
 		for _, u := range f.usages {
-			u.resource.demand = 0
-		}
-	}
-	for _, f := range flows {
-		for _, u := range f.usages {
+			if !u.resource.isListed {
+				u.resource.isListed = true
+				resources = append(resources, u.resource)
+			}
 			u.resource.demand += f.demand * u.perByte
 		}
+	}
+	return resources
+}
+
+func clearDemands(resources []*resource) {
+	for _, r := range resources {
+		r.demand, r.isListed = 0, false
 	}
 }
 

@@ -46,12 +46,22 @@ func (g *Gateway) isConnected() bool {
 		!g.s.Now.Before(g.s.PartitionedUntil)
 }
 
+// splitRoundTrip returns the mean delays of a report and of a directive. A real gateway sends at least two reports in
+// a step of 2*reportInterval, so no such step lacks one, and the directive then has the whole delay.
+func (g *Gateway) splitRoundTrip() (reportDelay, directiveDelay time.Duration) {
+	if g.s.Conditions.Step >= 2*reportInterval {
+		return 0, 2 * g.oneWayDelay
+	}
+	return g.oneWayDelay, g.oneWayDelay
+}
+
 // enqueueDirective bills a directive whether or not the gateway ever reads it.
 func (g *Gateway) enqueueDirective(directive *wire.Directive) {
 	size := units.Bytes(proto.Size(directive) + directiveFramingBytes)
 	g.invoice.Control += units.USDPerGB(g.Launch.ControlReceiveUsdPerGb).ComputeCost(size)
 	g.s.Load.DirectiveBytes += size
-	delay := g.s.roundToSteps(g.s.Conditions.CommitTime + g.oneWayDelay)
+	_, directiveDelay := g.splitRoundTrip()
+	delay := g.s.roundToSteps(g.s.Conditions.CommitTime + directiveDelay)
 	g.directives = append(g.directives, queuedDirective{directive, size, g.s.Now.Add(delay)})
 }
 
@@ -100,7 +110,8 @@ func (g *Gateway) sendReportIfDue() {
 		report = g.buildReport()
 	}
 	streamID := g.StreamID
-	delay := max(s.roundToSteps(g.oneWayDelay), g.lastArrival.Sub(s.Now))
+	reportDelay, _ := g.splitRoundTrip()
+	delay := max(s.roundToSteps(reportDelay), g.lastArrival.Sub(s.Now))
 	g.lastReport = s.Now
 	g.lastArrival = s.Now.Add(delay)
 	g.hasUnreportedChange = false
@@ -112,8 +123,12 @@ func (g *Gateway) sendReportIfDue() {
 	})
 }
 
+// copyMessage returns a shallow copy. proto.Clone would take a tenth of the time of a large job.
+func copyMessage[M any](message *M) *M { return new(*message) }
+
 // takeChangedLinks returns copies of the links that the stream has not carried.
-func (g *Gateway) takeChangedLinks() (changed []*wire.LinkReport) {
+func (g *Gateway) takeChangedLinks() []*wire.LinkReport {
+	changed := make([]*wire.LinkReport, 0, len(g.Counters.Links))
 	for index, link := range g.Counters.Links {
 		if index == len(g.carriedLinks) {
 			g.carriedLinks = append(g.carriedLinks, nil)
@@ -121,7 +136,7 @@ func (g *Gateway) takeChangedLinks() (changed []*wire.LinkReport) {
 		if carried := g.carriedLinks[index]; carried == nil || carried.Spent != link.Spent ||
 			carried.BilledBytes != link.BilledBytes || carried.Unreachable != link.Unreachable ||
 			carried.NetworkLimitedNanos != link.NetworkLimitedNanos {
-			g.carriedLinks[index] = proto.CloneOf(link)
+			g.carriedLinks[index] = copyMessage(link)
 			changed = append(changed, g.carriedLinks[index])
 		}
 	}
@@ -130,10 +145,8 @@ func (g *Gateway) takeChangedLinks() (changed []*wire.LinkReport) {
 
 func (g *Gateway) buildReport() *wire.Report {
 	g.Counters.SegmentBytesLimit, g.Counters.SegmentCountLimit = g.computeSegmentLimits()
-	links := g.Counters.Links
-	g.Counters.Links = nil
-	report := proto.CloneOf(g.Counters)
-	g.Counters.Links = links
+	report := copyMessage(g.Counters)
+	report.WaitTimes = copyMessage(report.WaitTimes)
 	report.Links = g.takeChangedLinks()
 	report.HasAssignment = g.Assignment != nil
 	report.UptimeNanos = int64(g.s.Now.Sub(g.startTime) - g.times.Boot)

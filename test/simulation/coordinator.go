@@ -95,18 +95,15 @@ func (c *Coordinator) SubmitJob(spec *hopcopyv1.JobSpec) (string, error) {
 // DeliverEvent passes an event to the present leader after delay, unless its term has ended by then.
 func (c *Coordinator) DeliverEvent(delay time.Duration, event func(*machine.Machine)) {
 	leader := c.Machine
-	applyEvent := func() {
-		if leader != nil && leader == c.Machine {
-			event(leader)
-		}
+	c.s.Schedule(delay, func() { c.applyEvent(leader, event) })
+}
+
+func (c *Coordinator) applyEvent(leader *machine.Machine, event func(*machine.Machine)) {
+	if c.isSyncing {
+		c.queuedEvents = append(c.queuedEvents, func() { c.applyEvent(leader, event) })
+	} else if leader != nil && leader == c.Machine {
+		event(leader)
 	}
-	c.s.Schedule(delay, func() {
-		if c.isSyncing {
-			c.queuedEvents = append(c.queuedEvents, applyEvent)
-		} else {
-			applyEvent()
-		}
-	})
 }
 
 // ElectLeader replaces the machine with one that is restored from Records and LimitRecords.
@@ -255,8 +252,10 @@ func (c *Coordinator) releaseOutput(output machine.Output) {
 func (c *Coordinator) applyWrites(writes []replicated.Write) {
 	isWritten := make(map[string]bool, len(writes))
 	for _, write := range writes {
-		c.s.Check(!isWritten[write.Key], "key %q is written twice in one commit", write.Key)
-		isWritten[write.Key] = true
+		previousCount := len(isWritten)
+		if isWritten[write.Key] = true; len(isWritten) == previousCount {
+			c.s.Check(false, "key %q is written twice in one commit", write.Key)
+		}
 		c.WriteCount++
 		switch {
 		case write.IsPrefix:

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/base/bitmask"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/localcloud/scenario"
 	"github.com/hopcopy/hopcopy/internal/wire"
@@ -36,6 +37,8 @@ type Object struct {
 	// Archive is nil unless the object, which must have one range, needs a restore.
 	Archive *Archive
 
+	// changeCount rises when the simulator changes DeliveredBytes.
+	changeCount uint32
 	// lostRangePass is the last pass in which a range ended without reading the source.
 	lostRangePass uint32
 	// neededMask holds the destinations that lacked the object when it was last listed.
@@ -130,8 +133,9 @@ func (s *Simulator) AddDataset(sourceRegion string, destinationRegions ...string
 func (d *Dataset) AddObject(size units.Bytes, keyCount int64, rangeCount int) *Object {
 	object := &Object{Size: int64(size) / int64(rangeCount) * int64(rangeCount), KeyCount: keyCount}
 	d.Objects = append(d.Objects, object)
+	object.DeliveredBytes = slices.AppendSeq(make([][]int64, 0, rangeCount),
+		slices.Chunk(make([]int64, rangeCount*d.countDestinations()), d.countDestinations()))
 	for rangeIndex := range rangeCount {
-		object.DeliveredBytes = append(object.DeliveredBytes, make([]int64, d.countDestinations()))
 		d.segments = append(d.segments, segment{object, rangeIndex})
 	}
 	if rangeCount > 1 {
@@ -174,9 +178,9 @@ func (s segment) findMissingBytes(mask uint32) (neededMask uint32, size int64) {
 	}
 	lowest := s.getSize()
 	next := lowest
-	for index, delivered := range s.object.DeliveredBytes[s.rangeIndex] {
-		switch {
-		case mask&(1<<index) == 0:
+	sizes := s.object.DeliveredBytes[s.rangeIndex]
+	for index := range bitmask.IterateIndexes(mask) {
+		switch delivered := sizes[index]; {
 		case delivered < lowest:
 			next = lowest
 			lowest = delivered
@@ -309,6 +313,7 @@ func (d *Dataset) completeSegment(s *Simulator, task *Task) *wire.TaskResult {
 	}
 	if object.PartLossCount > 0 && task.segment.rangeIndex < 0 {
 		object.PartLossCount--
+		object.changeCount++
 		for _, sizes := range object.DeliveredBytes {
 			clear(sizes)
 		}

@@ -42,8 +42,12 @@ type Gateway struct {
 	// lowBalance is the balance below which the gateway reports ahead of its heartbeat.
 	lowBalance int64
 	view       *topologyView
+	// ownPool is used if the gateway is a source.
+	ownPool pool
 	// linkStates is indexed by link.index.
 	linkStates []linkState
+	// unsettledLinkCount sums countUnsettled over linkStates.
+	unsettledLinkCount int
 	// inFlightCost is what the loss of the gateway at lastCarryTime would have cost to resend.
 	inFlightCost  float64
 	lastCarryTime time.Time
@@ -163,6 +167,9 @@ func (g *Gateway) beginStep() {
 		return
 	}
 	g.receiveDirectives()
+	for _, task := range g.Tasks {
+		task.missing.isValid = false // A test may have changed what the destinations hold.
+	}
 	// Until its first directive, a gateway cannot know whether the lease of its launch was extended.
 	if g.Assignment != nil && !g.s.Now.Before(g.leaseDeadline) {
 		g.shutDown()
@@ -205,8 +212,7 @@ func (g *Gateway) applyDirective(directive *wire.Directive) {
 	g.Assignment = cmp.Or(g.Assignment, directive.Assignment)
 	if directive.Topology != nil {
 		g.Topology = directive.Topology
-		g.view = newTopologyView(g.s, g.Topology)
-		g.view.resolveProbes(g.Region.Name)
+		g.view = newTopologyView(g, g.Topology)
 		g.Counters.TopologyEpoch = g.Topology.Epoch
 	}
 	previous := g.Counters.Grant
@@ -235,23 +241,43 @@ func (g *Gateway) applyDirective(directive *wire.Directive) {
 
 // probeLinks tests each link that has connections with a handshake.
 func (g *Gateway) probeLinks() {
-	for index, outgoing := range g.Topology.GetLinks() {
+	if g.view == nil {
+		return
+	}
+	for index := range g.view.probes {
 		probe := &g.view.probes[index]
-		state := g.getLinkState(probe.link)
-		isUnreachable := !outgoing.DialsOnDemand && !probe.isReachable()
-		if isUnreachable == state.counters.Unreachable {
-			state.transitionTime = time.Time{}
+		isUnreachable := !probe.dialsOnDemand && !g.view.isAnswered(probe)
+		if !isUnreachable && g.unsettledLinkCount == 0 {
 			continue
 		}
-		if state.transitionTime.IsZero() {
-			state.transitionTime = g.s.Now
-		}
-		delay := g.s.Conditions.RecoveryTime
-		if isUnreachable {
-			delay = g.s.Conditions.DetectionTime
-		}
-		if g.s.Now.Sub(state.transitionTime) >= delay {
-			state.counters.Unreachable = isUnreachable
-		}
+		state := g.getLinkState(probe.link)
+		g.unsettledLinkCount -= state.countUnsettled()
+		state.recordHandshake(isUnreachable, g.s)
+		g.unsettledLinkCount += state.countUnsettled()
+	}
+}
+
+// countUnsettled returns 1 if the link is reported as unreachable or is about to be, and otherwise 0.
+func (state *linkState) countUnsettled() int {
+	if state.counters.Unreachable || !state.transitionTime.IsZero() {
+		return 1
+	}
+	return 0
+}
+
+func (state *linkState) recordHandshake(isUnreachable bool, s *Simulator) {
+	if isUnreachable == state.counters.Unreachable {
+		state.transitionTime = time.Time{}
+		return
+	}
+	if state.transitionTime.IsZero() {
+		state.transitionTime = s.Now
+	}
+	delay := s.Conditions.RecoveryTime
+	if isUnreachable {
+		delay = s.Conditions.DetectionTime
+	}
+	if s.Now.Sub(state.transitionTime) >= delay {
+		state.counters.Unreachable = isUnreachable
 	}
 }

@@ -43,6 +43,10 @@ type Network struct {
 	links map[profile.LinkKey]*link
 	// linkCounts is keyed by the sending region.
 	linkCounts map[string]int
+	// regionIndexes numbers the regions in order of first use.
+	regionIndexes map[string]int
+	// routeTables holds the last table that each job has built.
+	routeTables map[string]*routeTable
 	// transfers is in order of first use, which keeps the simulation deterministic.
 	transfers []*transfer
 }
@@ -54,6 +58,8 @@ type link struct {
 	price   units.USDPerGB
 	// index is unique among the links of its sending region.
 	index int
+	// srcIndex and dstIndex are from Network.getRegionIndex.
+	srcIndex, dstIndex int
 
 	// factor and isCut are valid at updateTime.
 	updateTime time.Time
@@ -80,11 +86,13 @@ func (l *link) updateContention() {
 
 func newNetwork(s *Simulator) *Network {
 	return &Network{
-		LinkFactors: map[profile.LinkKey]float64{},
-		GetDrift:    func(profile.LinkKey) float64 { return 1 },
-		s:           s,
-		links:       map[profile.LinkKey]*link{},
-		linkCounts:  map[string]int{},
+		LinkFactors:   map[profile.LinkKey]float64{},
+		GetDrift:      func(profile.LinkKey) float64 { return 1 },
+		s:             s,
+		links:         map[profile.LinkKey]*link{},
+		linkCounts:    map[string]int{},
+		regionIndexes: map[string]int{},
+		routeTables:   map[string]*routeTable{},
 	}
 }
 
@@ -99,10 +107,22 @@ func (n *Network) getLink(src, dst string) *link {
 	if n.links[key] == nil {
 		nominal, _ := n.s.Profile.LookupLink(src, dst)
 		nominal.LinkKey = key
-		n.links[key] = &link{Link: nominal, network: n, price: n.s.Profile.CeilingPrice(src, dst), index: n.linkCounts[src]}
+		n.links[key] = &link{
+			Link: nominal, network: n, price: n.s.Profile.CeilingPrice(src, dst), index: n.linkCounts[src],
+			srcIndex: n.getRegionIndex(src), dstIndex: n.getRegionIndex(dst),
+		}
 		n.linkCounts[src]++
 	}
 	return n.links[key]
+}
+
+func (n *Network) getRegionIndex(region string) int {
+	index, exists := n.regionIndexes[region]
+	if !exists {
+		index = len(n.regionIndexes)
+		n.regionIndexes[region] = index
+	}
+	return index
 }
 
 func (n *Network) getTransfer(jobID string) *transfer {

@@ -172,6 +172,8 @@ func (s *Simulator) setLinkCut(a, b string, isCut bool) {
 // findFailingStores returns the part of Dataset.OutageMask that task uses.
 func (g *Gateway) findFailingStores(task *Task) uint64 {
 	switch {
+	case g.data.OutageMask == 0:
+		return 0
 	case task.GetStoreProbe() != nil:
 		return g.data.OutageMask & (1 << task.GetStoreProbe().LocationIndex)
 	case task.GetFinish() != nil:

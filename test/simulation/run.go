@@ -18,7 +18,7 @@ import (
 const heuristicSolveTime = 1500 * time.Millisecond
 
 // MaxStep keeps the reports of a healthy gateway from being late.
-const MaxStep = 500 * time.Millisecond
+const MaxStep = time.Second
 
 // RunOptions vary how a scenario is run.
 type RunOptions struct {

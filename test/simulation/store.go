@@ -152,12 +152,12 @@ func (g *Gateway) computeStoreCredit() float64 {
 	return max(credit, 0)
 }
 
-func (t *Task) isPaced() bool { return t.GetSegment().GetObjectsPerSecond() > 0 }
+func (t *Task) isPaced() bool { return t.objectsPerSecond > 0 }
 
 // computePacedBytes returns what the task's rate and its window of unacknowledged objects allow in one step.
 func (t *Task) computePacedBytes(conditions *Conditions) int64 {
 	objectBytes := float64(t.segment.getSize()) / float64(t.segment.countRequests())
-	bytesPerSecond := t.GetSegment().ObjectsPerSecond * objectBytes
+	bytesPerSecond := t.objectsPerSecond * objectBytes
 	window := bytesPerSecond*(conditions.InFlightTime+pacedQueueTime).Seconds() - t.countPendingRequests()*objectBytes
 	for _, sent := range t.inFlight {
 		window -= float64(sent.size)

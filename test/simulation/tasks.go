@@ -31,6 +31,10 @@ const (
 // Task is a task that has no result yet.
 type Task struct {
 	*wire.Task
+	// isBackground and objectsPerSecond repeat those of a segment task, which the loops over all tasks would load.
+	isBackground     bool
+	objectsPerSecond float64
+	missing          missingChunks
 	// readyTime is zero until the task starts, and then follows the inspection, if any.
 	readyTime time.Time
 	// firstFailure is when an outage of a store began to fail the task's requests, or zero.
@@ -53,6 +57,17 @@ type Task struct {
 	hashStreams     []*hashStream
 }
 
+// missingChunks caches findMissingBytes until the object's changeCount differs.
+type missingChunks struct {
+	isValid     bool
+	changeCount uint32
+	mask        uint32
+	size        int64
+	// trees are those of routes for mask.
+	routes *routeTable
+	trees  []*tree
+}
+
 // transmission is the payload that a task has sent in one step.
 type transmission struct {
 	mask                uint32
@@ -62,10 +77,8 @@ type transmission struct {
 
 func (t *Task) receiveAcknowledgements(now time.Time) {
 	for ; len(t.inFlight) > 0 && !t.inFlight[0].acknowledgementTime.After(now); t.inFlight = t.inFlight[1:] {
-		for index := range t.acknowledgedBytes {
-			if t.inFlight[0].mask&(1<<index) != 0 {
-				t.acknowledgedBytes[index] += t.inFlight[0].size
-			}
+		for index := range bitmask.IterateIndexes(t.inFlight[0].mask) {
+			t.acknowledgedBytes[index] += t.inFlight[0].size
 		}
 	}
 }
@@ -102,7 +115,14 @@ func (t *Task) findMissingBytes() (mask uint32, size int64) {
 	if t.segment.object == nil {
 		return 0, 0
 	}
-	return t.segment.findMissingBytes(t.mask)
+	if missing := &t.missing; !missing.isValid || missing.changeCount != t.segment.object.changeCount {
+		mask, missing.size = t.segment.findMissingBytes(t.mask)
+		if mask != missing.mask {
+			missing.mask, missing.routes = mask, nil
+		}
+		missing.isValid, missing.changeCount = true, t.segment.object.changeCount
+	}
+	return t.missing.mask, t.missing.size
 }
 
 func (g *Gateway) acceptTask(message *wire.Task) {
@@ -117,6 +137,7 @@ func (g *Gateway) acceptTask(message *wire.Task) {
 	}
 	task.check = g.startCheck(message.GetFinish())
 	if segmentTask := message.GetSegment(); segmentTask != nil {
+		task.isBackground, task.objectsPerSecond = segmentTask.IsBackground, segmentTask.ObjectsPerSecond
 		task.segment = g.data.getSegment(segmentTask.Index)
 		task.mask = cmp.Or(segmentTask.DestinationMask, g.data.fullMask) & task.segment.object.neededMask
 		task.acknowledgedBytes = make([]int64, g.data.countDestinations())
@@ -168,23 +189,25 @@ func (g *Gateway) deliverPayload(mask uint32, size int64) {
 // deliverToTasks returns the part of size that the paced tasks, or the others, do not take.
 func (g *Gateway) deliverToTasks(mask uint32, size int64, arePaced bool) int64 {
 	for _, task := range g.Tasks {
-		if task.isPaced() != arePaced {
+		if size == 0 {
+			break
+		}
+		if task.isPaced() != arePaced || task.mask&mask != mask {
 			continue
 		}
 		trees, missingBytes := g.findNextChunks(task)
-		if size == 0 || len(trees) == 0 || trees[0].mask != mask {
+		if len(trees) == 0 || trees[0].mask != mask {
 			continue
 		}
 		sentBytes := min(size, missingBytes)
 		size -= sentBytes
-		if sentBytes == missingBytes && !task.GetSegment().IsBackground {
+		if sentBytes == missingBytes && !task.isBackground {
 			g.meanSegmentRate.AddSample(g.s.Now, 1)
 		}
-		for index := range task.acknowledgedBytes {
-			if mask&(1<<index) != 0 {
-				task.segment.object.DeliveredBytes[task.segment.rangeIndex][index] += sentBytes
-			}
+		for index := range bitmask.IterateIndexes(mask) {
+			task.segment.object.DeliveredBytes[task.segment.rangeIndex][index] += sentBytes
 		}
+		task.segment.object.changeCount++
 		task.queueRequests(mask, sentBytes)
 		task.sentBytes += sentBytes
 		task.inFlight = append(task.inFlight, transmission{mask, sentBytes, g.s.Now.Add(g.s.Conditions.InFlightTime)})
@@ -205,13 +228,16 @@ func (g *Gateway) findNextChunks(task *Task) ([]*tree, int64) {
 	if size == 0 || !task.isReady(g.s.Now) || g.findFailingStores(task) != 0 {
 		return nil, 0
 	}
-	return g.view.listTrees(mask), size
+	if task.missing.routes != g.view.routeTable {
+		task.missing.routes, task.missing.trees = g.view.routeTable, g.view.listTrees(mask)
+	}
+	return task.missing.trees, size
 }
 
 // measureBacklog returns the size and the number of the segments that are not sent yet.
 func (g *Gateway) measureBacklog() (size, count int64) {
 	for _, task := range g.Tasks {
-		if _, missingBytes := task.findMissingBytes(); missingBytes > 0 && !task.GetSegment().IsBackground {
+		if _, missingBytes := task.findMissingBytes(); missingBytes > 0 && !task.isBackground {
 			size += missingBytes
 			count++
 		}
@@ -279,7 +305,7 @@ func (g *Gateway) finishTasks() {
 // isExcess reports whether the gateway returns task, of which it has sent nothing, to the leader.
 func (g *Gateway) isExcess(task *Task) bool {
 	_, size := task.findMissingBytes()
-	if size == 0 || task.sentBytes > 0 || task.GetSegment().IsBackground || g.s.Now.Sub(task.readyTime) < queueTimeout {
+	if size == 0 || task.sentBytes > 0 || task.isBackground || g.s.Now.Sub(task.readyTime) < queueTimeout {
 		return false
 	}
 	retainedBytes := g.sendRate.ComputePerSecond(g.s.Now) * (g.s.Conditions.BacklogTime + queueTimeout).Seconds()
@@ -301,7 +327,7 @@ func (g *Gateway) isFenced(task *Task) (isFenced bool) {
 	}
 	token := wire.FencingToken{Pass: task.Pass, GatewayId: g.Launch.GatewayId}
 	for index := range bitmask.IterateIndexes(task.mask) {
-		for _, receiver := range g.view.receivers[g.view.DestinationRegions[index]] {
+		for _, receiver := range g.view.listReceivers()[g.view.DestinationRegions[index]] {
 			if !receiver.isActive {
 				continue
 			}
@@ -404,8 +430,10 @@ func (g *Gateway) addTaskProgress(report *wire.Report) {
 		report.ListTaskLimit = listTaskLimit
 	}
 	for _, task := range g.Tasks {
-		for index, size := range task.acknowledgedBytes {
-			report.OpenDeliveredBytes[index] += size
+		if task.sentBytes > 0 {
+			for index, size := range task.acknowledgedBytes {
+				report.OpenDeliveredBytes[index] += size
+			}
 		}
 		for _, sent := range task.inFlight {
 			report.RoutedBytes += int64(float64(sent.size) * g.computeWireRatio())

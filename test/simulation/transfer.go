@@ -26,8 +26,8 @@ type transfer struct {
 	resendCost float64
 	// inFlightCosts holds what the failure of each link would add to resendCost.
 	inFlightCosts map[*link]float64
-	// poolsByName is keyed by region, or by the ID of a source gateway.
-	poolsByName map[string]*pool
+	// regionPools is indexed by Network.getRegionIndex.
+	regionPools []*pool
 
 	// mergedViews are those from which receivers was last computed.
 	mergedViews []*topologyView
@@ -37,6 +37,8 @@ type transfer struct {
 	data    *Dataset
 	// view is the newest topology of any source.
 	view *topologyView
+	// sourceIndex is that of the source region.
+	sourceIndex int
 	// receivers holds, by region, the gateways that the sources can reach.
 	receivers map[string][]*Gateway
 	pools     []*pool
@@ -49,7 +51,7 @@ type transfer struct {
 }
 
 func newTransfer(s *Simulator, jobID string) *transfer {
-	return &transfer{s: s, jobID: jobID, inFlightCosts: map[*link]float64{}, poolsByName: map[string]*pool{}}
+	return &transfer{s: s, jobID: jobID, inFlightCosts: map[*link]float64{}}
 }
 
 func (t *transfer) moveChunks() {
@@ -87,6 +89,7 @@ func (t *transfer) beginStep() {
 	newestFirst := slices.SortedStableFunc(slices.Values(t.sources),
 		func(a, b *Gateway) int { return int(b.view.Epoch) - int(a.view.Epoch) })
 	t.view = newestFirst[0].view
+	t.sourceIndex = t.s.Network.getRegionIndex(t.view.SourceRegion)
 	if !slices.EqualFunc(newestFirst, t.mergedViews, func(g *Gateway, view *topologyView) bool { return g.view == view }) {
 		t.receivers = mergeReceivers(newestFirst)
 		t.mergedViews = t.mergedViews[:0]
@@ -119,12 +122,19 @@ func (t *transfer) beginStep() {
 	}
 }
 
-func (t *transfer) getPool(name string, gateways ...*Gateway) *pool {
-	p := t.poolsByName[name]
-	if p == nil {
-		p = &pool{}
-		t.poolsByName[name] = p
+// getRegionPool returns the pool of the receivers in region, whose index is regionIndex.
+func (t *transfer) getRegionPool(region string, regionIndex int) *pool {
+	for len(t.regionPools) <= regionIndex {
+		t.regionPools = append(t.regionPools, &pool{})
 	}
+	if p := t.regionPools[regionIndex]; p.isInUse {
+		return p
+	}
+	return t.usePool(t.regionPools[regionIndex], t.receivers[region]...)
+}
+
+// usePool adds p to the step unless it is part of it, and returns it.
+func (t *transfer) usePool(p *pool, gateways ...*Gateway) *pool {
 	if !p.isInUse {
 		p.reset(gateways...)
 		t.pools = append(t.pools, p)
@@ -159,7 +169,7 @@ func (t *transfer) addFlows(source *Gateway) {
 			continue
 		}
 		added := appendReused(&t.supplies)
-		*added = supply{source: source, pool: t.getPool(source.Launch.GatewayId, source), mask: mask}
+		*added = supply{source: source, pool: t.usePool(&source.ownPool, source), mask: mask}
 		added.remaining = chunkSize
 		added.storeCredit.remaining = source.computeStoreCredit()
 		earlierFlows := t.flows[firstFlow:]
@@ -183,8 +193,8 @@ func (t *transfer) addFlow(supply *supply, tree *tree) {
 	wireFactor := 1 + t.s.Conditions.ComputeHeaderOverhead
 	for _, link := range tree.links {
 		sender := supply.pool
-		if link.Src != t.view.SourceRegion {
-			sender = t.getPool(link.Src, t.receivers[link.Src]...)
+		if link.srcIndex != t.sourceIndex {
+			sender = t.getRegionPool(link.Src, link.srcIndex)
 		}
 		l := t.getLane(sender, link)
 		f.lanes = append(f.lanes, l)
@@ -209,7 +219,7 @@ func (t *transfer) getStorePool(f *flow, index int) *pool {
 		return f.supply.pool
 	}
 	if region := t.view.DestinationRegions[index-1]; f.tree.mask&(1<<(index-1)) != 0 {
-		return t.getPool(region, t.receivers[region]...)
+		return t.getRegionPool(region, t.s.Network.getRegionIndex(region))
 	}
 	return nil
 }
@@ -250,7 +260,7 @@ func (t *transfer) getLane(sender *pool, link *link) *lane {
 		}
 	}
 	l := appendReused(&sender.lanes)
-	*l = lane{link: link, sender: sender, receiver: t.getPool(link.Dst, t.receivers[link.Dst]...)}
+	*l = lane{link: link, sender: sender, receiver: t.getRegionPool(link.Dst, link.dstIndex)}
 	return l
 }
 
