@@ -3,6 +3,7 @@ package wire
 import (
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -64,4 +65,18 @@ func TestDeltaOmitsWhatIsUnchanged(t *testing.T) {
 	next.FencedGatewayIds = append(next.FencedGatewayIds, next.Peers[0].Id)
 	next.Peers = next.Peers[1:]
 	require.Less(t, proto.Size(next.ComputeDelta(base)), 40)
+}
+
+func TestTopologyFieldsMatchTheirDescriptors(t *testing.T) {
+	require.Len(t, listTopologyFields(), new(Topology).ProtoReflect().Descriptor().Fields().Len())
+	for _, field := range listTopologyFields() {
+		tag := reflect.TypeFor[Topology]().Field(field.index).Tag.Get("protobuf")
+		require.Contains(t, tag, fmt.Sprintf(",%d,", field.Number()), field.Name())
+	}
+}
+
+// A coordinator makes these calls for each gateway in each epoch.
+func TestDeltaOfSharedFieldsAllocatesOnlyItsResult(t *testing.T) {
+	base := &Topology{DestinationRegions: []string{"a"}, Links: []*OutgoingLink{{}}, Peers: []*Peer{{Id: "1"}}}
+	require.LessOrEqual(t, testing.AllocsPerRun(100, func() { base.WithPeers(base.Peers).ComputeDelta(base) }), 3.0)
 }

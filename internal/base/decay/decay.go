@@ -26,6 +26,9 @@ func (s *Sum) AddSample(now time.Time, amount float64) {
 
 // ComputeTotal returns the weighted sum at time now, or at the last sample if that is later.
 func (s *Sum) ComputeTotal(now time.Time) float64 {
+	if s.total == 0 || now.Equal(s.lastSampleTime) {
+		return s.total
+	}
 	return s.total * math.Exp(-max(now.Sub(s.lastSampleTime).Seconds(), 0)/s.getTimeConstantSeconds())
 }
 

@@ -7,9 +7,11 @@ package reportcheck
 import (
 	"cmp"
 	"fmt"
+	"reflect"
 	"slices"
+	"strings"
 
-	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
@@ -28,9 +30,24 @@ const (
 )
 
 // relayFields names the fields of wire.Report that a relay may set. All others are cleared.
-var relayFields = []protoreflect.Name{
+var relayFields = []string{
 	"address", "pid", "grant", "spent", "held", "blocked", "links", "buffered_bytes", "resent_bytes", "resent_cost",
 	"idle", "final", "topology_epoch", "uptime_nanos", "wait_times", "received_bytes", "abandoned_handshake_count",
+}
+
+// clearedFieldIndexes holds the struct fields of wire.Report that relayFields omits.
+var clearedFieldIndexes = func() (indexes []int) {
+	for field := range reflect.TypeFor[wire.Report]().Fields() {
+		if field.IsExported() && !slices.Contains(relayFields, getProtobufName(field)) {
+			indexes = append(indexes, field.Index[0])
+		}
+	}
+	return indexes
+}()
+
+func getProtobufName(field reflect.StructField) string {
+	name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+	return name
 }
 
 // Sender is what the coordinator knows about the gateway that sent a report.
@@ -75,11 +92,9 @@ func (s Sender) computeOwnDestinationMask() (mask uint32) {
 }
 
 func (s Sender) sanitizeRelayReport(report *wire.Report) error {
-	message := report.ProtoReflect()
-	for field := range message.Range {
-		if !slices.Contains(relayFields, field.Name()) {
-			message.Clear(field)
-		}
+	message := reflect.ValueOf(report)
+	for _, index := range clearedFieldIndexes {
+		message.Elem().Field(index).SetZero()
 	}
 	err := cmp.Or(
 		checkAtMost("the link count", len(report.Links), maxLinkCount),
@@ -103,28 +118,32 @@ func checkAtMost[T int | uint64 | units.Money](name string, value, limit T) erro
 	return nil
 }
 
-// sanitizeCounters checks the range of every int64 below message, and drops unknown fields, which would be stored.
-func sanitizeCounters(message protoreflect.Message) error {
-	message.SetUnknown(nil)
-	for field, value := range message.Range {
-		if err := sanitizeValue(field.Name(), value); err != nil {
-			return err
+// sanitizeCounters checks the range of every int64 below message, which points to a generated struct, and drops unknown
+// fields, which would be stored. It reads the struct, because protoreflect would take a third of the time of a report.
+func sanitizeCounters(message reflect.Value) error {
+	message.Interface().(proto.Message).ProtoReflect().SetUnknown(nil)
+	fields := message.Elem()
+	for index := range fields.NumField() {
+		if field := fields.Field(index); field.CanInterface() {
+			if err := sanitizeValue(field); err != nil {
+				return fmt.Errorf("%s %w", getProtobufName(fields.Type().Field(index)), err)
+			}
 		}
 	}
 	return nil
 }
 
-func sanitizeValue(name protoreflect.Name, value protoreflect.Value) (err error) {
-	switch value := value.Interface().(type) {
-	case int64:
-		if value < 0 || value > maxCounter {
-			err = fmt.Errorf("%s is %d, expected 0 to %d", name, value, int64(maxCounter))
-		}
-	case protoreflect.Message:
+func sanitizeValue(value reflect.Value) (err error) {
+	switch kind := value.Kind(); {
+	case kind == reflect.Int64 && (value.Int() < 0 || value.Int() > maxCounter):
+		err = fmt.Errorf("is %d, expected 0 to %d", value.Int(), int64(maxCounter))
+	case kind == reflect.Pointer && !value.IsNil() && value.Elem().Kind() == reflect.Struct:
 		err = sanitizeCounters(value)
-	case protoreflect.List:
+	case kind == reflect.Pointer && !value.IsNil():
+		err = sanitizeValue(value.Elem())
+	case kind == reflect.Slice:
 		for index := 0; index < value.Len() && err == nil; index++ {
-			err = sanitizeValue(name, value.Get(index))
+			err = sanitizeValue(value.Index(index))
 		}
 	}
 	return err

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
@@ -83,4 +84,25 @@ func TestEndpointReportKeepsKnownRegionsAndOwnDestinations(t *testing.T) {
 	require.NoError(t, newSender(false).SanitizeReport(report))
 	expected := &wire.Report{EmptyDestinationMask: 2, Links: []*wire.LinkReport{{Region: otherRegion}}}
 	require.True(t, proto.Equal(expected, report), report)
+}
+
+func TestEveryCounterOfARelayIsChecked(t *testing.T) {
+	report := &wire.Report{
+		Spent: cent, Grant: &wire.Grant{}, WaitTimes: &wire.WaitTimes{}, Links: []*wire.LinkReport{{Region: ownRegion}},
+	}
+	for _, part := range []proto.Message{report, report.Grant, report.WaitTimes, report.Links[0]} {
+		message := part.ProtoReflect()
+		for index := range message.Descriptor().Fields().Len() {
+			field := message.Descriptor().Fields().Get(index)
+			if field.Kind() != protoreflect.Int64Kind || field.IsList() {
+				continue
+			}
+			previous := message.Get(field)
+			message.Set(field, protoreflect.ValueOfInt64(-1))
+			if err := newSender(true).SanitizeReport(report); message.Has(field) {
+				require.ErrorContains(t, err, string(field.Name())+" is -1")
+			}
+			message.Set(field, previous)
+		}
+	}
 }
