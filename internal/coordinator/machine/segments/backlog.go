@@ -41,12 +41,12 @@ type Backlog struct {
 // nothing to an interrupted task, whose progress is known only for its fastest destination.
 func (b *Backlog) adjustDemands(s *segment, sign int64) {
 	b.adjustCounts(s, sign)
-	for _, listed := range wire.RestrictDemands(s.record.Segment.Demands, ^s.record.DoneMask) {
+	for _, listed := range wire.RestrictDemands(s.loadRecord().Segment.Demands, ^s.loadRecord().DoneMask) {
 		if listed.DestinationMask&^b.separatedMask == 0 {
 			b.deferred.addDemand(listed, sign)
 			continue
 		}
-		b.demands.addDemand(listed.Scale(1-s.record.DeliveredFraction), sign)
+		b.demands.addDemand(listed.Scale(1-s.loadRecord().DeliveredFraction), sign)
 		b.maxDemands.addDemand(listed, sign)
 	}
 }
@@ -57,7 +57,7 @@ func (b *Backlog) adjustCounts(s *segment, sign int64) {
 	if !s.followsAll() {
 		b.ordinary.addSegment(mask, sign)
 	}
-	if s.record.Segment.WithdrawsSentinels {
+	if s.loadRecord().Segment.WithdrawsSentinels {
 		b.withdrawals.addSegment(mask, sign)
 	}
 }
