@@ -95,8 +95,8 @@ func runCommand() error {
 		return fmt.Errorf("--seeds names %d runs, but --scenario and --timeline apply to one", len(seeds))
 	case *destinationCount < 1 || *destinationCount > solver.MaxDestinations:
 		return fmt.Errorf("--destinations is %d, expected 1 to %d", *destinationCount, solver.MaxDestinations)
-	case *step <= 0 || *step > simulation.MaxStep:
-		return fmt.Errorf("--step is %v, expected a positive duration of at most %v", *step, simulation.MaxStep)
+	case *step <= 0 || *step > simulation.MaxScenarioStep:
+		return fmt.Errorf("--step is %v, expected a positive duration of at most %v", *step, simulation.MaxScenarioStep)
 	case *parallelism < 1 || !(*sizeGB > 0):
 		return fmt.Errorf("--parallel is %d and --size-gb is %v, expected positive values", *parallelism, *sizeGB)
 	}

@@ -46,10 +46,9 @@ func (g *Gateway) isConnected() bool {
 		!g.s.Now.Before(g.s.PartitionedUntil)
 }
 
-// splitRoundTrip returns the mean delays of a report and of a directive. A real gateway sends at least two reports in
-// a step of 2*reportInterval, so no such step lacks one, and the directive then has the whole delay.
+// splitRoundTrip returns the mean delays of a report and of a directive.
 func (g *Gateway) splitRoundTrip() (reportDelay, directiveDelay time.Duration) {
-	if g.s.Conditions.Step >= 2*reportInterval {
+	if g.s.Conditions.DelaysOnlyDirectives {
 		return 0, 2 * g.oneWayDelay
 	}
 	return g.oneWayDelay, g.oneWayDelay

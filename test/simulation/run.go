@@ -18,7 +18,10 @@ import (
 const heuristicSolveTime = 1500 * time.Millisecond
 
 // MaxStep keeps the reports of a healthy gateway from being late.
-const MaxStep = time.Second
+const MaxStep = 500 * time.Millisecond
+
+// MaxScenarioStep does the same with Conditions.DelaysOnlyDirectives.
+const MaxScenarioStep = time.Second
 
 // RunOptions vary how a scenario is run.
 type RunOptions struct {
@@ -33,7 +36,7 @@ type RunOptions struct {
 	// SlowStoreRate, if positive, limits the store of the last destination.
 	SlowStoreRate units.Gbps
 	Placement     Placement
-	// Step, if positive, replaces that of the realistic conditions. It must be at most MaxStep.
+	// Step, if positive, replaces that of the realistic conditions. It must be at most MaxScenarioStep.
 	Step time.Duration
 	// KeysPerGB, if positive, replaces scenario.KeysPerGB.
 	KeysPerGB float64
@@ -82,6 +85,7 @@ func RunScenario(events *scenario.Scenario, base *profile.Profile, options RunOp
 		// A real source requests work ahead by the latency of its leader, which is up to three steps.
 		conditions.BacklogTime = max(conditions.BacklogTime, 3*options.Step)
 		conditions.Step = options.Step
+		conditions.DelaysOnlyDirectives = options.Step > MaxStep
 	}
 	if options.HasExactListings {
 		conditions.MaxListingAge = 0

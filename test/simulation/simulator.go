@@ -26,6 +26,9 @@ type Conditions struct {
 	Step time.Duration
 	// CoordinatorRegion, if set, delays control messages by the profile's round trips from that region.
 	CoordinatorRegion string
+	// DelaysOnlyDirectives puts the whole round trip on directives. A delayed report leaves a step without one, which
+	// no real gateway does in a step above MaxStep.
+	DelaysOnlyDirectives bool
 	// CommitTime delays each directive, and SolveTime each plan.
 	CommitTime, SolveTime time.Duration
 
