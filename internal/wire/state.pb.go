@@ -1289,6 +1289,9 @@ type ControlRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Links     []*LinkEstimate        `protobuf:"bytes,1,rep,name=links,proto3" json:"links,omitempty"`
 	SlowLinks []*SlowLink            `protobuf:"bytes,9,rep,name=slow_links,json=slowLinks,proto3" json:"slow_links,omitempty"`
+	// The regions in which a gateway has reported, and those of them that the job has left because none does now.
+	BootedRegions   []string `protobuf:"bytes,700,rep,name=booted_regions,json=bootedRegions,proto3" json:"booted_regions,omitempty"`
+	IsolatedRegions []string `protobuf:"bytes,701,rep,name=isolated_regions,json=isolatedRegions,proto3" json:"isolated_regions,omitempty"`
 	// Egress and VM cost per wire GB: of the plan, of the cheapest plan, and of the cheapest plan around the present faults.
 	PlannedUsdPerGb  float64 `protobuf:"fixed64,2,opt,name=planned_usd_per_gb,json=plannedUsdPerGb,proto3" json:"planned_usd_per_gb,omitempty"`
 	CheapestUsdPerGb float64 `protobuf:"fixed64,3,opt,name=cheapest_usd_per_gb,json=cheapestUsdPerGb,proto3" json:"cheapest_usd_per_gb,omitempty"`
@@ -1342,6 +1345,20 @@ func (x *ControlRecord) GetLinks() []*LinkEstimate {
 func (x *ControlRecord) GetSlowLinks() []*SlowLink {
 	if x != nil {
 		return x.SlowLinks
+	}
+	return nil
+}
+
+func (x *ControlRecord) GetBootedRegions() []string {
+	if x != nil {
+		return x.BootedRegions
+	}
+	return nil
+}
+
+func (x *ControlRecord) GetIsolatedRegions() []string {
+	if x != nil {
+		return x.IsolatedRegions
 	}
 	return nil
 }
@@ -3349,11 +3366,13 @@ const file_wire_state_proto_rawDesc = "" +
 	"\rtrailing_mask\x18\x02 \x01(\rR\ftrailingMask\x12%\n" +
 	"\x0etrailing_share\x18\x03 \x01(\x01R\rtrailingShare\x12#\n" +
 	"\runlisted_mask\x18\x04 \x01(\rR\funlistedMask\x12/\n" +
-	"\x14last_revoked_task_id\x18\x05 \x01(\x04R\x11lastRevokedTaskId\"\x99\x04\n" +
+	"\x14last_revoked_task_id\x18\x05 \x01(\x04R\x11lastRevokedTaskId\"\xed\x04\n" +
 	"\rControlRecord\x12.\n" +
 	"\x05links\x18\x01 \x03(\v2\x18.hopcopy.v1.LinkEstimateR\x05links\x123\n" +
 	"\n" +
-	"slow_links\x18\t \x03(\v2\x14.hopcopy.v1.SlowLinkR\tslowLinks\x12+\n" +
+	"slow_links\x18\t \x03(\v2\x14.hopcopy.v1.SlowLinkR\tslowLinks\x12&\n" +
+	"\x0ebooted_regions\x18\xbc\x05 \x03(\tR\rbootedRegions\x12*\n" +
+	"\x10isolated_regions\x18\xbd\x05 \x03(\tR\x0fisolatedRegions\x12+\n" +
 	"\x12planned_usd_per_gb\x18\x02 \x01(\x01R\x0fplannedUsdPerGb\x12-\n" +
 	"\x13cheapest_usd_per_gb\x18\x03 \x01(\x01R\x10cheapestUsdPerGb\x12+\n" +
 	"\x12restart_usd_per_gb\x18\x04 \x01(\x01R\x0frestartUsdPerGb\x12G\n" +

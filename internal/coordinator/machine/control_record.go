@@ -25,6 +25,7 @@ func buildControlRecord(c *controller) *wire.ControlRecord {
 		CheapestUsdPerGb: float64(prices.Cheapest),
 		RestartUsdPerGb:  float64(prices.Restart),
 	}
+	c.job.fleet.Regions.ExportIsolation(record)
 	if plan := c.planner.Plan(); plan != nil {
 		record.MaxInFlightBytes = int64(plan.MaxInFlightBytes)
 		record.RequireCompression = plan.RequiresCompression
@@ -46,6 +47,7 @@ func restoreControlRecord(j *job, record *wire.ControlRecord) {
 		Cheapest: units.USDPerGB(record.CheapestUsdPerGb),
 		Restart:  units.USDPerGB(record.RestartUsdPerGb),
 	})
+	j.fleet.Regions.ImportIsolation(record)
 	importLinks(j, record.Links, 0)
 	estimator.ImportSlowLinks(j.controller.estimator, record.SlowLinks)
 	if len(record.TargetVms) == 0 {

@@ -176,6 +176,9 @@ func (g *Gateway) ApplyReport(report *wire.Report) (previous *wire.Report) {
 	g.fleet.recordReportGap(g)
 	g.lastReport = now
 	g.recordMessage()
+	if g.isUnverified {
+		g.fleet.Regions.recordReport(g.Region)
+	}
 	g.isUnverified = false
 	g.UnrecordedCharge = nil // It gets this term's topology, and then confirms no older records.
 	if report.HasAssignment {

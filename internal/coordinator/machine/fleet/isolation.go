@@ -1,6 +1,11 @@
 package fleet
 
-import "maps"
+import (
+	"maps"
+	"slices"
+
+	"github.com/hopcopy/hopcopy/internal/wire"
+)
 
 // minIsolatedCount gateways that fail alike have a common cause. One is just replaced.
 const minIsolatedCount = 2
@@ -20,7 +25,8 @@ func detectIsolatedRelays(f *Fleet, targetFleet TargetFleet) {
 	peerCounts := f.CountByRegion(func(g *Gateway) bool { return g.IsPeer() && !isUnreachable(g) })
 	for _, g := range f.gateways {
 		health := f.Regions.getHealth(g.Region)
-		if unreachableCounts[g.Region] < minIsolatedCount || expiredCounts[g.Region] == 0 ||
+		// An overdue VM whose quota is needed is lost at once, so it may never be overdue together with another.
+		if unreachableCounts[g.Region]+health.startFailureCount < minIsolatedCount || expiredCounts[g.Region] == 0 ||
 			peerCounts[g.Region] > 0 || !targetFleet.IsRelay(g.Region) || !health.hasBooted {
 			continue
 		}
@@ -45,4 +51,30 @@ func (r *Regions) addProbes(targetFleet TargetFleet) map[string]int {
 		}
 	}
 	return targets
+}
+
+// ExportIsolation stores what a new leader cannot learn from a region that is cut off.
+func (r *Regions) ExportIsolation(record *wire.ControlRecord) {
+	for _, region := range slices.Sorted(maps.Keys(r.byName)) {
+		if r.byName[region].hasBooted {
+			record.BootedRegions = append(record.BootedRegions, region)
+		}
+		if r.byName[region].isIsolated {
+			record.IsolatedRegions = append(record.IsolatedRegions, region)
+		}
+	}
+}
+
+// ImportIsolation restores the result of ExportIsolation.
+func (r *Regions) ImportIsolation(record *wire.ControlRecord) {
+	for _, region := range record.BootedRegions {
+		health := r.getHealth(region)
+		health.hasBooted, health.isIsolated = true, slices.Contains(record.IsolatedRegions, region)
+	}
+}
+
+// recordReport ends the isolation of region. A stored isolation may be older than the boot of the sender.
+func (r *Regions) recordReport(region string) {
+	health := r.getHealth(region)
+	health.hasBooted, health.isIsolated = true, false
 }

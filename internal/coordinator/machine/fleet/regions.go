@@ -118,7 +118,7 @@ func (r *Regions) recordBoot(g *Gateway) {
 	if health.startFailureCount >= maxLossCount && health.shortageCause == "" {
 		health.limitExpiry = time.Time{} // The limit assumed that no VM starts.
 	}
-	health.hasBooted, health.isIsolated = true, false
+	r.recordReport(g.Region)
 	health.startFailureCount = 0
 	health.startDelay.Reset()
 	r.bootTimes = append(r.bootTimes, r.clock.Since(g.vm.startTime))
