@@ -14,5 +14,7 @@
 | A token with a random name for each deletion | Chosen. The holder reads the marker again after it has written its file, so it or the restoring job sees the other |
 
 - **Cost.** A suspension makes one more read and one more write, and a restoration two more listings and a read for each other holder. No released build has these files.
-- **What remains.** A job that fails a key covers nothing, even a nested root whose keys have all arrived; nor does one that defers a key, except its own earlier run. The marker is then absent. A later test showed that such a rerun with `--min-age` or `--existing skip` restores it over a half-changed copy; that is open, and has a script.
+- **What remains.** A job that fails a key covers nothing, even a nested root whose keys have all arrived; nor does one that defers a key. The marker is then absent.
+- **Correction.** A job that deferred a key at first covered its own holder, so a rerun with `--min-age` or `--existing skip` restored the marker over a half-changed copy. It now restores none.
+  Hashing those options into the holder's name was rejected: an uninterrupted job that defers a changed key leaves the same state. Test: `TestJobThatDefersAKeyLeavesTheMarkerSuspended`.
 - **Tests.** `TestJobThatCoversACanceledOneRestoresTheSuspendedMarker`, `TestJobThatCoversPartOfACanceledOneLeavesTheMarkerSuspended`, `TestNestedJobDoesNotRestoreAMarkerThatAConsumerHasDeleted`.

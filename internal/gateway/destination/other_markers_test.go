@@ -98,6 +98,21 @@ func TestJobThatCoversPartOfACanceledOneLeavesTheMarkerSuspended(t *testing.T) {
 	require.FileExists(t, f.locateMarker(""))
 }
 
+func TestJobThatDefersAKeyLeavesTheMarkerSuspended(t *testing.T) {
+	nested := treeJob{subdirectory: "run1"}
+	for _, isRerun := range []bool{false, true} {
+		f := &treeFixture{t: t, root: t.TempDir()}
+		f.completeJob(treeJob{}, "first")
+		if isRerun {
+			f.cancelJob(nested, "key")
+		}
+		f.runJob(nested, "other", &wire.FinishTask{Complete: true, HasDeferrals: true})
+		require.NoFileExists(t, f.locateMarker(""), "isRerun=%t", isRerun)
+		f.completeJob(nested, "")
+		require.FileExists(t, f.locateMarker(""), "isRerun=%t", isRerun)
+	}
+}
+
 func TestNestedJobDoesNotRestoreAMarkerThatAConsumerHasDeleted(t *testing.T) {
 	nested := treeJob{subdirectory: "run1"}
 	for _, isReplaced := range []bool{false, true} {

@@ -37,7 +37,8 @@ type Suspension struct {
 	Directories selection.Directories
 	// SelectionID identifies the job's filters together with its own root, or is empty if it has none.
 	SelectionID string
-	// DefersKeys means that the completed job covers no holder but HolderID.
+	// DefersKeys means that the completed job covers no holder, not even HolderID: a deferred key may be outdated
+	// beside those that it has changed.
 	DefersKeys bool
 }
 
@@ -121,7 +122,7 @@ func (s Suspension) deleteMarker(ctx context.Context, marker *Marker) error {
 // job of the root itself has replaced or deleted it.
 func (s Suspension) RestoreMarker(ctx context.Context) error {
 	marker, err := readValidMarker(ctx, s.Root, suspendedMarkerName)
-	if marker == nil || marker.SourceID != s.SourceID {
+	if marker == nil || marker.SourceID != s.SourceID || s.DefersKeys {
 		return err
 	}
 	holders := listNames(s.Root, formatHolderDirectory(marker), func(string) bool { return true })
@@ -164,7 +165,7 @@ func (s Suspension) resolveHolder(ctx context.Context, name string) error {
 	if isUndecodable(err) {
 		holder, err = &suspensionHolder{}, nil
 	}
-	if holder == nil || s.DefersKeys || s.SelectionID != "" && s.SelectionID != holder.SelectionID {
+	if holder == nil || s.SelectionID != "" && s.SelectionID != holder.SelectionID {
 		return err
 	}
 	uncovered := holder.Directories.RemoveCovered(s.Directories)
