@@ -185,3 +185,29 @@ func TestWithdrawalFromANamedPartnerDeletesAlthoughTheSourceIsACopy(t *testing.T
 	require.Equal(t, "deleted", f.getStatuses(job, 1)["run/S2/reads"])
 	require.NoDirExists(t, filepath.Join(f.destinations[1], "run/S2"))
 }
+
+func TestWithdrawalFromABucketDeletesACopyThatAnotherRootWroteAndItsOwnAdopted(t *testing.T) {
+	for name, prefixes := range map[string][2]string{"nested writer": {"run1", ""}, "enclosing writer": {"", "run1"}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			destination := f.startProxiedBucket("gs")
+			formatPair := func(prefix string) []string {
+				return []string{
+					"aws:source=" + filepath.Join(f.source, prefix), destination.formatLocation(filepath.Join("run", prefix)),
+				}
+			}
+			f.writeSourceFile("run1/S1/reads", []byte{1})
+			f.writeSourceFile("run1/S2/reads", []byte{2})
+			f.writeSourceFile("run1/S2/foreign", []byte{3})
+			destination.putObjects(map[string][]byte{"run1/S2/foreign": {3}})
+			f.copyLocations(0, formatPair(prefixes[0])...)
+			f.copyLocations(0, formatPair(prefixes[1])...)
+			job := f.copyLocations(1, append(formatPair(prefixes[1]), "--exclude", "S2/", "--delete", "--delete-excluded")...)
+			require.Subset(t, f.getRootPairStatuses(job), map[string]string{
+				filepath.Join(prefixes[0], "S2/reads"): "deleted", filepath.Join(prefixes[0], "S2/foreign"): "excluded",
+			})
+			_, _, err := destination.direct.OpenObject(f.Ctx, "run/run1/S2/reads")
+			require.ErrorContains(t, err, "404")
+		})
+	}
+}

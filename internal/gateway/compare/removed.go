@@ -90,7 +90,7 @@ func (r *InventoryServer) ListRemoved(
 	response := &wire.ListRemovedResponse{}
 	var removed recordList
 	var mounts MountRecords
-	copies := r.streamRemoved(request)
+	copies := r.attributeAdoptions(r.streamRemoved(request))
 	if len(request.GetUnrecordedKeys()) > 0 {
 		copies = r.streamRecovered(request.GetUnrecordedKeys())
 	}
@@ -143,6 +143,47 @@ func (r *InventoryServer) streamRemoved(request *wire.ListRemovedRequest) pipeli
 			}
 		}
 		return nil
+	}
+}
+
+// attributeAdoptions marks each excluded, adopted copy among copies as this source's own if a job into another root has
+// written that very version. In a bucket, the adopting job has not searched those roots.
+func (r *InventoryServer) attributeAdoptions(copies pipeline.Stream[receipt.JobReceipt],
+) pipeline.Stream[receipt.JobReceipt] {
+	if !r.policy.DeletesExcluded || r.policy.HasDirectoryModes {
+		return copies
+	}
+	return func(ctx context.Context, emit func(receipt.JobReceipt) error) error {
+		var batch []receipt.JobReceipt
+		var adoptedKeys []string
+		flush := func() error {
+			others, err := r.findExcludedInOtherRoots(ctx, adoptedKeys)
+			for i := 0; i < len(batch) && err == nil; i++ {
+				stored := &batch[i]
+				if slices.ContainsFunc(others[stored.Key], func(other receipt.Receipt) bool {
+					return other.GetProvenance(r.policy.SourceID) == decision.ProvenanceWritten &&
+						other.DestinationVersion == stored.DestinationVersion && other.Checksum == stored.Checksum
+				}) {
+					stored.Flags |= receipt.FlagOwnCopy
+				}
+				err = emit(*stored)
+			}
+			batch, adoptedKeys = nil, nil
+			return err
+		}
+		err := copies(ctx, func(stored receipt.JobReceipt) error {
+			if stored.State == receipt.StateDelivered && stored.GetProvenance(r.policy.SourceID) == decision.ProvenanceAdopted {
+				adoptedKeys = append(adoptedKeys, stored.Key)
+			}
+			if batch = append(batch, stored); len(batch) == maxAbsentCount {
+				return flush()
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		return flush()
 	}
 }
 
