@@ -11,3 +11,14 @@
 - **Tests.** `TestFailuresThatExceedOneFileAreReadAndReplaced`, `TestPreviousPassOmitsOnlyTheKeysOfALostFile`, `TestOversizedSegmentIsNotWritten`.
 
 The script of the false `done` has a racy setup: a pause lets the large file finish, also on 6294ea30, and the script then ends without a verdict.
+
+## Still open: a lost segment forgets the keys that have left the source
+
+A key that a pass had to copy fails as vanished if the next pass does not list it. The segment is its only record until a task starts, and the source no longer has it. These options were assessed by reading; none was built.
+
+| Option | Obstacle |
+|---|---|
+| Fail the job after a loss | It could name no key, and the rerun would be `done` with the same objects. Nearly every loss has no such key, and is promised to cost only another listing |
+| Compare the two passes' totals | New keys offset vanished ones, and a key that left after its copy is no failure |
+| Store each segment twice | It doubles every listing's writes, and the usual loss, of the job's whole directory, takes both |
+| Keep the keys in the coordinator | Its state would grow with the objects |
