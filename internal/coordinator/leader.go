@@ -42,6 +42,8 @@ type leader struct {
 	machine      *machine.Machine
 	streams      map[uint64]*controlStream
 	lastStreamID uint64
+	// unconfirmedTerm is nil outside a group, and once its state is confirmed.
+	unconfirmedTerm replicated.GroupTerm
 	// commitCallbacks run after the current batch of events is committed and its output is released.
 	commitCallbacks []func()
 }
@@ -68,6 +70,11 @@ func startLeader(ctx context.Context, config Config, term replicated.Term) (*lea
 	l := &leader{
 		ctx: ctx, cancel: cancel, config: config, term: term, work: work, status: newStatusTable(),
 		events: make(chan func(), maxBatchEventCount), streams: map[uint64]*controlStream{},
+	}
+	if group, isGroup := term.(replicated.GroupTerm); isGroup {
+		if l.config.Machine.HasExactRecords = group.HasExactState(); !group.HasExactState() {
+			l.unconfirmedTerm = group
+		}
 	}
 	for _, runStep := range []func() error{l.bindWorkStore, l.claimWorkStore, l.loadMachine} {
 		if err := runStep(); err != nil {
@@ -187,6 +194,10 @@ func (l *leader) commitEvents(first func()) error {
 		callback()
 	}
 	l.commitCallbacks = nil
+	if group := l.unconfirmedTerm; group != nil && l.machine.HasVerifiedRecords() {
+		l.unconfirmedTerm = nil
+		return group.ConfirmState(l.ctx)
+	}
 	return nil
 }
 

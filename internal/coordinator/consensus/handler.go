@@ -110,6 +110,9 @@ func (s membershipService) AddLearner(
 	if err != nil {
 		return nil, err
 	}
+	if err := replica.revokeConfirmation(ctx); err != nil {
+		return nil, err
+	}
 	server := replica.etcd.Server
 	if err := replica.removeMember(ctx, id); err != nil {
 		return nil, err

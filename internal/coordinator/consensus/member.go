@@ -189,5 +189,8 @@ func (m *Member) runTerm(ctx context.Context, replica *replica, lead LeadFunc) e
 	m.term.Store(term)
 	defer m.term.Store(nil)
 	go m.monitorPeers(ctx, replica, term)
+	if len(m.config.Peers) > 0 {
+		return lead(ctx, groupTerm{term})
+	}
 	return lead(ctx, term)
 }

@@ -145,6 +145,15 @@ func runCounterMember(encodedConfig string) error {
 	mux.HandleFunc("/confirm", func(writer http.ResponseWriter, request *http.Request) {
 		fmt.Fprint(writer, member.ConfirmLeadership(request.Context()) == nil)
 	})
+	mux.HandleFunc("/exact", func(writer http.ResponseWriter, _ *http.Request) {
+		if term, ok := service.lastTerm.Load().(replicated.GroupTerm); ok {
+			fmt.Fprint(writer, term.HasExactState())
+		}
+	})
+	mux.HandleFunc("/confirm-state", func(writer http.ResponseWriter, request *http.Request) {
+		term, ok := service.lastTerm.Load().(replicated.GroupTerm)
+		fmt.Fprint(writer, ok && term.ConfirmState(request.Context()) == nil)
+	})
 	mux.HandleFunc("/follower", func(writer http.ResponseWriter, _ *http.Request) {
 		fmt.Fprint(writer, member.IsFollower())
 	})
@@ -372,6 +381,36 @@ func TestSoleMemberLeadsAfterACrashDuringItsFirstStart(t *testing.T) {
 	group.lastCount = 0
 	group.startMembers(0)
 	group.incrementOnLeader(0)
+}
+
+// callLeader returns the first response of a member that has just committed, other than ignoredResponse or none.
+func (g *testGroup) callLeader(path, ignoredResponse string, indexes ...int) string {
+	for deadline := time.Now().Add(time.Minute); ; {
+		if response := g.callMember(g.incrementOnLeader(indexes...), path); response != "" && response != ignoredResponse {
+			return response
+		}
+		require.True(g.t, time.Now().Before(deadline), "no leader answered path %q", path)
+	}
+}
+
+func TestTermIsExactFromAConfirmationUntilTheGroupRestarts(t *testing.T) {
+	g := startGroup(t, 3, childConfig{Bootstrap: true})
+	replaceLeader := func() (isExact string) {
+		leader, first, second := g.waitForLeaderAndFollowers()
+		g.killMembers(leader)
+		defer g.startMembers(leader)
+		return g.callLeader("/exact", "", first, second)
+	}
+	require.Equal(t, "false", replaceLeader())
+	g.callLeader("/confirm-state", "false", 0, 1, 2)
+	require.Equal(t, "true", replaceLeader())
+	require.Equal(t, "true", replaceLeader())
+
+	g.waitForLeaderAndFollowers()
+	g.killMembers(0, 1, 2)
+	g.startMembers(0, 1, 2)
+	require.Equal(t, "false", g.callLeader("/exact", "", 0, 1, 2))
+	require.Equal(t, "false", replaceLeader())
 }
 
 func TestEmptyGroupDoesNotBootstrapImplicitly(t *testing.T) {

@@ -38,6 +38,9 @@ type replica struct {
 	peerHandler http.Handler
 	// closeMutex is held permanently from the start of close, because etcd panics on a read of its closed database.
 	closeMutex sync.RWMutex
+	// mayLackCommits is set from a restart of the group from a stored log until revokeConfirmation.
+	// Member.reconfiguration guards it.
+	mayLackCommits bool
 }
 
 // startSoleReplica starts a group of one, which has no other disk to compare its own with.
@@ -70,7 +73,11 @@ func (m *Member) restartGroup(latest storedLog, electionTimeout time.Duration) (
 	}
 	config := m.buildEtcdConfig(latest.directory, m.config.ID)
 	config.ForceNewCluster = true
-	return startReplica(config, electionTimeout)
+	started, err := startReplica(config, electionTimeout)
+	if err == nil {
+		started.mayLackCommits = true
+	}
+	return started, err
 }
 
 // joinGroup starts a learner with an empty log. The latest log is kept until the learner is promoted.

@@ -21,8 +21,10 @@ const (
 	leaderKey      = "leader"
 	stateKeyPrefix = "state/"
 	unusedKey      = "unused"
-	loadPageSize   = 20000
-	commitTimeout  = 10 * time.Second
+	// confirmedKey exists from a call of ConfirmState until the group's next restart.
+	confirmedKey  = "confirmed"
+	loadPageSize  = 20000
+	commitTimeout = 10 * time.Second
 	// stalledReadTimeout is below peerCallTimeout, which ends the read of a client's call.
 	stalledReadTimeout = time.Second
 )
@@ -33,9 +35,34 @@ type etcdTerm struct {
 	revision int64
 	end      context.CancelFunc
 	activity *idleDetector
+	// isConfirmed means that confirmedKey existed at revision.
+	isConfirmed bool
 	// writeMutex is shared by the writes in progress. An eviction acquires it.
 	writeMutex        sync.RWMutex
 	pendingWriteCount atomic.Int32
+}
+
+// A groupTerm implements replicated.GroupTerm.
+type groupTerm struct {
+	*etcdTerm
+}
+
+func (t groupTerm) HasExactState() bool { return t.isConfirmed }
+
+func (t groupTerm) ConfirmState(ctx context.Context) error {
+	return t.commitOperations(ctx, clientv3.OpPut(confirmedKey, ""))
+}
+
+// revokeConfirmation must precede the first learner of a restarted group. No term begins without that learner.
+func (r *replica) revokeConfirmation(ctx context.Context) error {
+	if !r.mayLackCommits {
+		return nil
+	}
+	if _, err := r.client.Delete(ctx, confirmedKey); err != nil {
+		return fmt.Errorf("delete key %q of the restarted group: %w", confirmedKey, err)
+	}
+	r.mayLackCommits = false
+	return nil
 }
 
 // beginTerm writes conditionally, because Raft forwards the delayed proposal of a deposed leader to its successor.
@@ -54,14 +81,17 @@ func beginTerm(ctx context.Context, replica *replica, endTerm context.CancelFunc
 	}
 	isUnchanged := clientv3.Compare(clientv3.ModRevision(leaderKey), "<", previous.Header.Revision+1)
 	write := clientv3.OpPut(leaderKey, replica.etcd.Config().Name)
-	response, err := replica.client.Txn(ctx).If(isUnchanged).Then(write).Commit()
+	response, err := replica.client.Txn(ctx).If(isUnchanged).Then(write, clientv3.OpGet(confirmedKey)).Commit()
 	if err != nil {
 		return nil, fmt.Errorf("begin term: %w", err)
 	}
 	if !response.Succeeded {
 		return nil, ErrNotLeader
 	}
-	return &etcdTerm{client: replica.client, revision: response.Header.Revision, end: endTerm}, nil
+	return &etcdTerm{
+		client: replica.client, revision: response.Header.Revision, end: endTerm,
+		isConfirmed: len(response.Responses[1].GetResponseRange().Kvs) > 0,
+	}, nil
 }
 
 func (t *etcdTerm) LoadState(ctx context.Context, prefix string, visit func(key string, value []byte) error) error {
@@ -101,6 +131,10 @@ func (t *etcdTerm) CommitWrites(ctx context.Context, writes []replicated.Write) 
 			operations[index] = clientv3.OpDelete(key)
 		}
 	}
+	return t.commitOperations(ctx, operations...)
+}
+
+func (t *etcdTerm) commitOperations(ctx context.Context, operations ...clientv3.Op) error {
 	t.activity.recordActivity()
 	t.writeMutex.RLock()
 	defer t.writeMutex.RUnlock()

@@ -33,6 +33,8 @@ type Config struct {
 	WorkStoreService string
 	// WorkStoreLossUnixNanos is when the work store was last declared lost or restored, or zero.
 	WorkStoreLossUnixNanos int64
+	// HasExactRecords means that no commit has been lost since Machine.HasVerifiedRecords held in an earlier term.
+	HasExactRecords bool
 	// BufferBytes bounds a gateway's chunk memory. Zero derives it from the VM's rate.
 	BufferBytes units.Bytes
 	// LeaseDuration is the prepaid VM time. Zero derives it from the job's slack.

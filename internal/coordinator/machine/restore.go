@@ -83,9 +83,10 @@ func (m *Machine) FinishRestore(limitRecords []*wire.SpendLimitRecord) {
 	}
 	m.cluster.finished.restoredIDHashes = nil
 	restoreHandovers(m.cluster.jobTable)
+	hasEveryCommit := m.cluster.config.HasExactRecords || m.cluster.config.Rental.Coordinator.Takeover.HasExactState
 	for _, j := range m.cluster.jobs {
 		// Money that the predecessor still withheld means that it had not verified its own records.
-		isExact := m.cluster.config.Rental.Coordinator.Takeover.HasExactState && j.ledger.Unverified() == 0
+		isExact := hasEveryCommit && j.ledger.Unverified() == 0
 		j.rollback.FinishRestore(j.progress.TopologyEpoch, isExact)
 		attributeRestoredSpend(j)
 		j.storage.AddChanges(storage.Status)
@@ -110,4 +111,10 @@ func (m *Machine) FinishRestore(limitRecords []*wire.SpendLimitRecord) {
 	for _, j := range m.cluster.jobs {
 		applyWorkStoreLoss(j)
 	}
+}
+
+// HasVerifiedRecords reports whether the writes up to the last Flush allow for all commits that the restored records may
+// have lacked. The caller must have committed them, and passed no event since.
+func (m *Machine) HasVerifiedRecords() bool {
+	return !slices.ContainsFunc(m.cluster.jobs, func(j *job) bool { return !j.rollback.IsResolved() })
 }

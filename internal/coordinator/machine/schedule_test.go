@@ -47,6 +47,23 @@ func TestRandomFaultSchedulesKeepThePromisesWithSlowBoots(t *testing.T) {
 	runSchedules(t, (*simulator).useSlowBoots)
 }
 
+func TestRandomFaultSchedulesKeepThePromisesInAGroup(t *testing.T) {
+	runSchedules(t, (*simulator).useGroup)
+}
+
+func TestRandomFaultSchedulesKeepThePromisesInAGroupWithSlowBoots(t *testing.T) {
+	runSchedules(t, (*simulator).useSlowBoots, (*simulator).useGroup)
+}
+
+// useGroup makes the terms exact that follow one with verified records, until a backup is restored.
+func (s *simulator) useGroup() {
+	if s.Machine != nil && !s.HasExactRecords {
+		s.Flush()
+		s.HasExactRecords = s.Machine != nil && s.Machine.HasVerifiedRecords()
+	}
+	s.Schedule(stepDuration, s.useGroup)
+}
+
 // useSlowBoots gives each region a boot time of up to two minutes, and a minimum billing of one minute.
 func (s *simulator) useSlowBoots() {
 	const maxBootTime, maxBootCount = 2 * time.Minute, 6
@@ -166,6 +183,10 @@ func (s *simulator) injectRandomFault(jobID string) {
 				"unexpected error %v", err)
 		})
 	}
+	restoreBackup := func(records map[string][]byte) {
+		s.HasExactRecords = false
+		s.RestoreBackup(records)
+	}
 	faults := []func(){
 		func() { faultyGateway.ProviderDeadline = s.Now },
 		func() { faultyGateway.FrozenUntil = s.Now.Add(duration) },
@@ -176,10 +197,10 @@ func (s *simulator) injectRandomFault(jobID string) {
 		},
 		func() { s.KillLeader(duration) },
 		func() { s.KillAllProcesses(duration) },
-		func() { s.RestoreBackup(map[string][]byte{}) },
+		func() { restoreBackup(map[string][]byte{}) },
 		func() {
 			backup := maps.Clone(s.Records)
-			s.Schedule(duration>>s.Random.IntN(6), func() { s.RestoreBackup(backup) })
+			s.Schedule(duration>>s.Random.IntN(6), func() { restoreBackup(backup) })
 		},
 		func() {
 			key := profile.LinkKey{Src: faultyGateway.Region.Name, Dst: region}

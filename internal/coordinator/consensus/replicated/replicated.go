@@ -20,3 +20,13 @@ type Term interface {
 	// Keys must be distinct. After an error the outcome is unknown, and the caller must end the term.
 	CommitWrites(ctx context.Context, writes []Write) error
 }
+
+// A GroupTerm is a Term of a group of several coordinators, which loses no commit until it is restarted from one log.
+type GroupTerm interface {
+	Term
+	// HasExactState reports whether an earlier term has called ConfirmState since the group's last restart.
+	HasExactState() bool
+	// ConfirmState records that the committed state allows for all commits that a restart may have lost. After an error
+	// the caller must end the term.
+	ConfirmState(ctx context.Context) error
+}

@@ -129,6 +129,12 @@ func (d *Detector) isAwaitingGateways() bool {
 	return !d.isSpendBounded && d.fleet.Contains((*fleet.Gateway).IsUnverified)
 }
 
+// IsResolved reports whether no money and no VM's refund still depends on commits that may have been lost.
+func (d *Detector) IsResolved() bool {
+	return d.ledger.Unverified() == 0 &&
+		!d.fleet.Contains(func(g *fleet.Gateway) bool { return g.IsUnverified() || g.State() == fleet.Releasing })
+}
+
 // UpdateUnrecordedCharges omits from the reported spend the forfeits that a rollback could undo. None can once a limit
 // record holds them, or once their gateways are stopped or past their leases, and so cannot confirm older records.
 func (d *Detector) UpdateUnrecordedCharges(now time.Time) {
