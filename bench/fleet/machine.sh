@@ -104,7 +104,6 @@ run_job() {
   date +%s.%N >> "$state/span"
   for bucket in west east work; do curl -s "127.0.0.1:9000/$bucket?report" > "$state/$bucket.json"; done
   curl -s -X PUT -d ended 127.0.0.1:9000/runs/ended
-  sleep 8
 }
 
 run_copy() {
@@ -113,6 +112,8 @@ run_copy() {
   mkdir -p "$state" "$log_root/$run"
   start_processes "$@"
   if ((index == 0)); then run_job; else wait_for_job; fi
+  # The other machines still read the job's end from the index machines.
+  [[ $index = 0 || $region = index ]] && sleep 10
   is_relay || curl -s '127.0.0.1:9000/?durations' > "$state/durations.json"
   jobs -p | xargs kill 2> /dev/null
   wait
