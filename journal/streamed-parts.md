@@ -50,7 +50,7 @@ The rule is that **a stream waits for a resource only while it holds none that o
 
 | Question | Decision | Rejected |
 |---|---|---|
-| Memory for a store that needs whole parts | An empty chunk reserves it at the part's gateway before any range is read. A part asks its destinations in index order | Waiting with the first range: two destinations can each admit the part that the other has queued, and the waiting ranges are unbounded too |
+| Memory for a store that needs whole parts | An empty chunk reserves it at the part's gateway before any range is read. The destinations of a gateway [share one copy](bug-676-held-parts-of-several-destinations.md), and a part asks their regions in order | Waiting with the first range: two destinations can each admit the part that the other has queued, and the waiting ranges are unbounded too |
 | Request slots | A streamed request takes none. The source limits its open parts instead: one fewer for each that a store fails, one more for each that it stages | Sending only the first range until there is a slot: the same cycle between two destinations, and a pause of a read and a round trip in every request |
 | The end of an abandoned stream | Each range lists the source's open streams, which renews them and closes the others. A revoked token closes them too. The timeout of 90 s counts from the last renewal | A longer fixed timeout: some link is slower still, and an abandoned part would keep its memory for that long. A closing call: calls do not follow a part's binding |
 | A transient error after the first range | It has a class of its own. The part is sent again, and four failed rounds are an outage | An outage at once: a single status 500 would interrupt the task. Keeping the ranges for a retry: that is holding whole parts |

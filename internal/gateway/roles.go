@@ -28,6 +28,9 @@ const (
 	// to the farthest destination, so the source's share limits the rate of small objects. See journal/scale.md.
 	sourceMemoryDivisor      = 4
 	destinationMemoryDivisor = 4
+	// The parts that are held whole take the buffer divided by heldPartMemoryDivisor. Their ranges are copied on
+	// arrival, and so leave most of the overlay's share unused.
+	heldPartMemoryDivisor = 2
 	// runtimeMemoryBytes is the Go memory beyond the buffer. With the mapped executable it stays under 100 MiB.
 	runtimeMemoryBytes = 64 * units.MiB
 	// gcPercent is high because each collection empties the buffer pools, and the memory limit bounds the heap.
@@ -130,6 +133,7 @@ func (g *gateway) createDestinations(r *roles, assignment *wire.Assignment, key 
 	}
 	destinations := map[int]*destination.Destination{}
 	storeGetters := map[int]func() (store.Store, error){}
+	heldParts := destination.NewHeldPartPool(computeBufferBytes(assignment) / heldPartMemoryDivisor)
 	for index, location := range locations {
 		getStore := r.stores.prepareStore(location)
 		storeGetters[index] = getStore
@@ -142,6 +146,7 @@ func (g *gateway) createDestinations(r *roles, assignment *wire.Assignment, key 
 				return r.stores.openRelatedStore(ctx, url, location, getStore)
 			},
 			MemoryLimit: computeBufferBytes(assignment) / units.Bytes(destinationMemoryDivisor*len(locations)),
+			HeldParts:   heldParts,
 			Logger:      g.config.Logger,
 			Warn:        g.warnings.addWarning,
 		})

@@ -45,7 +45,9 @@ type Config struct {
 	OpenAncestor func(ctx context.Context, url string) (store.Store, error)
 	// MemoryLimit bounds the decrypted chunks that are being committed. A larger chunk is committed alone.
 	MemoryLimit units.Bytes
-	Logger      *slog.Logger
+	// HeldParts is shared by all destinations of the gateway.
+	HeldParts *HeldPartPool
+	Logger    *slog.Logger
 	// Warn, if set, receives what the user should know about the destination.
 	Warn func(message string)
 }
@@ -125,7 +127,7 @@ func New(config Config) (*Destination, error) {
 	d.suppliers.config = &d.config
 	d.streams.destinationIndex, d.streams.writePart, d.streams.tokens = config.Index, d.writeStreamedPart, &d.tokens
 	if !storeurl.GetFeatures(config.getLocation().GetUrl()).StreamsParts {
-		d.streams.limitHeldParts(heldMemoryFactor * config.MemoryLimit)
+		d.streams.heldParts = config.HeldParts
 	}
 	d.copier = reuse.NewCopier(manifest.NewLayout(config.Assignment), config.MemoryLimit, d.reserveMemory)
 	d.policy.JobID = config.JobID

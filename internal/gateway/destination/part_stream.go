@@ -16,7 +16,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/hopcopy/hopcopy/internal/base/buffer"
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/base/units"
@@ -57,6 +56,8 @@ type partStream struct {
 	// part and rangeSize are set by waitForFirstRange.
 	part      store.Part
 	rangeSize units.Bytes
+	// held is set before that. It has content only if a store needs the whole part.
+	held *heldPart
 
 	// mutex is held during a read of a range, whose memory its handler must keep until then.
 	mutex   sync.Mutex
@@ -183,6 +184,34 @@ func (s *partStream) advanceToRange(index int) (*streamRange, error) {
 	return current, nil
 }
 
+// rejectRange makes the source send an altered range again. It requires mutex.
+func (s *partStream) rejectRange(index int, err error) {
+	s.ranges[index].err = err
+	delete(s.ranges, index)
+	s.changed.NotifyAll()
+}
+
+// readWholePart waits until held has all ranges, and returns its content.
+func (s *partStream) readWholePart() (store.Bytes, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index := s.discardedCount; units.Bytes(index)*s.rangeSize < s.part.Length; {
+		current, err := s.advanceToRange(index)
+		if err != nil {
+			return nil, err
+		}
+		switch err := s.held.addRange(index, current, s.part.Length); {
+		case errors.Is(err, chunk.ErrInvalid):
+			s.rejectRange(index, err)
+		case err != nil:
+			return nil, err
+		default:
+			index++
+		}
+	}
+	return s.held.content.Bytes(), nil
+}
+
 func (s *partStream) GetLength() units.Bytes { return s.part.Length }
 
 // ReadAt can read a range again only until it has begun the next one.
@@ -202,9 +231,7 @@ func (s *partStream) ReadAt(output []byte, offset int64) (size int, _ error) {
 		position %= s.rangeSize
 		length := min(len(output)-size, int(current.described.Length-position))
 		if _, err := current.content.ReadAt(output[size:size+length], int64(position)); errors.Is(err, chunk.ErrInvalid) {
-			current.err = err
-			delete(s.ranges, index)
-			s.changed.NotifyAll()
+			s.rejectRange(index, err)
 			continue
 		} else if err != nil {
 			return size, err
@@ -220,27 +247,19 @@ func (s *partStream) GetChecksums() (checksum.Digest, []byte) {
 	return checksum.CombineRanges(s.digests), binary.BigEndian.AppendUint32(nil, uint32(s.crc.Value))
 }
 
-// writeStreamedPart holds the whole part in memory for a store that needs its checksums before its content.
+// writeStreamedPart waits for the whole part if the store needs its checksums before its content.
 func (d *Destination) writeStreamedPart(
-	ctx context.Context, upload store.Upload, part store.Part, content store.StreamedContent,
+	ctx context.Context, upload store.Upload, part store.Part, content *partStream,
 ) error {
-	var whole *buffer.Buffer
-	defer func() {
-		if whole != nil {
-			whole.Release()
-		}
-	}()
 	return d.writers.useWriter(ctx, func(writer store.Writer) error {
 		if streamer, isStreamer := writer.(store.PartStreamer); isStreamer && streamer.CanStreamParts() {
 			return streamer.StreamPart(ctx, upload, part, content)
 		}
-		if whole == nil {
-			whole = buffer.Get(int(part.Length))
-			if _, err := content.ReadAt(whole.Bytes(), 0); err != nil {
-				return err
-			}
+		whole, err := content.readWholePart()
+		if err != nil {
+			return err
 		}
 		part.Digest, _ = content.GetChecksums()
-		return writer.PutPart(ctx, upload, part, store.Bytes(whole.Bytes()))
+		return writer.PutPart(ctx, upload, part, whole)
 	})
 }

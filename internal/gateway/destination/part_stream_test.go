@@ -42,7 +42,7 @@ func runStreamTest(t *testing.T, beforeRead func(store.StreamedContent) error, t
 		f := &streamFixture{t: t, object: storetest.GenerateObject("key", 2*testPartBytes-5), streamID: 1}
 		f.table.tokens = &tokenValidator{}
 		f.table.tokens.setTopology(&wire.Topology{Peers: []*wire.Peer{{Id: "source"}}})
-		f.table.writePart = func(_ context.Context, upload store.Upload, part store.Part, content store.StreamedContent) error {
+		f.table.writePart = func(_ context.Context, upload store.Upload, part store.Part, content *partStream) error {
 			assert.NoError(t, upload.ValidatePart(part, content.GetLength()))
 			if err := beforeRead(content); err != nil {
 				return err
@@ -226,7 +226,7 @@ func TestOlderListOfOpenStreamsDoesNotCloseANewerStream(t *testing.T) {
 func TestHeldPartWaitsForMemoryWithoutATimeout(t *testing.T) {
 	for _, maxHeldBytes := range []units.Bytes{testRangeBytes, 2*testPartBytes - 1} {
 		runStreamTest(t, readNothing, func(f *streamFixture) {
-			f.table.limitHeldParts(maxHeldBytes)
+			f.table.heldParts = NewHeldPartPool(maxHeldBytes)
 			require.NoError(f.t, <-f.sendReservation())
 			f.streamID, f.openStreams = 2, []chunk.OpenStream{{ID: 1, Mask: 1}, {ID: 2, Mask: 1}}
 			second := f.sendReservation()
@@ -245,7 +245,7 @@ func TestHeldPartWaitsForMemoryWithoutATimeout(t *testing.T) {
 
 func TestHeldPartWithoutAReservationIsRejected(t *testing.T) {
 	runStreamTest(t, readNothing, func(f *streamFixture) {
-		f.table.limitHeldParts(testPartBytes)
+		f.table.heldParts = NewHeldPartPool(testPartBytes)
 		require.ErrorIs(f.t, <-f.sendRange(0, false), errStreamMoved)
 	})
 }

@@ -6,21 +6,14 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
-	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/dataplane/chunk"
 	"github.com/hopcopy/hopcopy/internal/store"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// heldMemoryFactor times Config.MemoryLimit, which is half of a gateway's buffer, bounds the parts that are held whole.
-// Their ranges are copied on arrival, and so leave most of the overlay's share unused.
-const heldMemoryFactor = 2
-
 // A partWriter stages a part in the destination's store.
-type partWriter func(ctx context.Context, upload store.Upload, part store.Part, content store.StreamedContent) error
+type partWriter func(ctx context.Context, upload store.Upload, part store.Part, content *partStream) error
 
 type streamKey struct {
 	sourceID string
@@ -32,17 +25,12 @@ type streamTable struct {
 	destinationIndex int
 	writePart        partWriter
 	tokens           *tokenValidator
-	// heldMemory is nil unless the store needs whole parts. It has maxHeldBytes, and a larger part is held alone.
-	heldMemory   *semaphore.Weighted
-	maxHeldBytes units.Bytes
-	workers      sync.WaitGroup
+	// heldParts is nil unless the store needs whole parts.
+	heldParts *HeldPartPool
+	workers   sync.WaitGroup
 
 	mutex   sync.Mutex
 	streams map[streamKey]*partStream
-}
-
-func (t *streamTable) limitHeldParts(maxHeldBytes units.Bytes) {
-	t.heldMemory, t.maxHeldBytes = semaphore.NewWeighted(int64(maxHeldBytes)), maxHeldBytes
 }
 
 // handleRange returns when the store has read the range in body, or for the last one when the part is durable.
@@ -71,7 +59,7 @@ func (t *streamTable) ensureStream(ctx context.Context, id uint64, body chunk.Bo
 	t.streams[key] = stream
 	t.workers.Go(func() { t.watchToken(stream, body.Token) })
 	t.workers.Go(func() {
-		stream.end(t.writeStream(ctx, stream, body.Reservation))
+		stream.end(t.writeStream(ctx, key, stream, body.Reservation))
 		stream.cancelWaits(errStreamClosed)
 		time.AfterFunc(rangeTimeout, func() {
 			t.mutex.Lock()
@@ -109,16 +97,20 @@ func (t *streamTable) watchToken(stream *partStream, token *wire.FencingToken) {
 }
 
 // writeStream stages the part of a new stream. reservation is nil if a range has started the stream.
-func (t *streamTable) writeStream(ctx context.Context, stream *partStream, reservation *chunk.Reservation) error {
-	if t.heldMemory != nil {
+func (t *streamTable) writeStream(
+	ctx context.Context, key streamKey, stream *partStream, reservation *chunk.Reservation,
+) (err error) {
+	if t.heldParts != nil {
 		if reservation == nil {
 			return errStreamMoved
 		}
-		weight := int64(min(reservation.Length, t.maxHeldBytes))
-		if t.heldMemory.Acquire(stream.ctx, weight) != nil {
-			return context.Cause(stream.ctx)
+		if stream.held, err = t.heldParts.reservePart(stream.ctx, key, reservation.Length); err != nil {
+			return err
 		}
-		defer t.heldMemory.Release(weight)
+		defer t.heldParts.releasePart(key)
+	} else {
+		stream.held = &heldPart{}
+		defer stream.held.releaseContent()
 	}
 	upload, err := stream.waitForFirstRange()
 	if err != nil {

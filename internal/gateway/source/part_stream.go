@@ -5,6 +5,7 @@ package source
 
 import (
 	"context"
+	"maps"
 	"math/bits"
 	"slices"
 	"sync"
@@ -82,16 +83,20 @@ func (u *upload) startStream(ctx, dispatchCtx context.Context, offset units.Byte
 	return nil
 }
 
-// reserveMemory waits until each destination of mask that holds whole parts has the memory for this one. All parts ask
-// in the order of the destinations, so no two of them wait for each other's memory.
+// reserveMemory waits until each destination of mask that holds whole parts has the memory for this one. Those of one
+// region share it. All parts ask in the order of the regions, so no two of them wait for each other's memory.
 func (p *partStream) reserveMemory(dispatchCtx context.Context, mask uint32) error {
 	u := p.upload
 	source := u.sender.source
-	for destinationIndex := range bitmask.IterateIndexes(mask) {
-		if storeurl.GetFeatures(source.destinations[destinationIndex].url).StreamsParts {
-			continue
+	masksByRegion := map[string]uint32{}
+	for index := range bitmask.IterateIndexes(mask) {
+		location := source.config.Assignment.GetSpec().GetDestinations()[index]
+		if !storeurl.GetFeatures(location.GetUrl()).StreamsParts {
+			masksByRegion[location.GetRegion()] |= 1 << index
 		}
-		plan := u.planChunk(1<<destinationIndex, 0)
+	}
+	for _, region := range slices.Sorted(maps.Keys(masksByRegion)) {
+		plan := u.planChunk(masksByRegion[region], 0)
 		d := &delivery{
 			chunkPlan: plan, binding: &p.binding, onFailure: p.dropDestinations, ended: make(chan struct{}),
 			aborted: dispatchCtx.Done(),

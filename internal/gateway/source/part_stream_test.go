@@ -85,6 +85,22 @@ func TestHeldPartsAreSentOnlyOnceEachDestinationHasMemory(t *testing.T) {
 	require.Equal(t, []string{"a"}, f.listVerifiedKeys(1))
 }
 
+// In the order of the destinations, parts for different subsets of them could each hold the memory of one region and
+// wait for that of another.
+func TestHeldPartsReserveMemoryInTheOrderOfTheRegions(t *testing.T) {
+	f := createFixture(t)
+	locations := f.source.config.Assignment.GetSpec().GetDestinations()
+	locations[0].Region, locations[1].Region = "west", "east"
+	var indexes []int
+	require.NoError(t, f.streamObject(func(destinationIndex int, body chunk.Body) error {
+		if body.Reservation != nil && body.Reservation.StreamID == 1 {
+			indexes = append(indexes, destinationIndex)
+		}
+		return nil
+	}))
+	require.Equal(t, []int{1, 0}, indexes)
+}
+
 func TestTransientFailuresOfStreamedPartsEndAsAnOutage(t *testing.T) {
 	var err error
 	synctest.Test(t, func(t *testing.T) {

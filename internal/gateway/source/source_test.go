@@ -53,13 +53,14 @@ func createFixture(t *testing.T) *fixture {
 	require.NoError(t, err)
 	f := &fixture{t: t, objects: fakestore.New(), directories: []string{t.TempDir(), t.TempDir()}}
 	assignment := &wire.Assignment{ChunkBytes: testChunkBytes, Spec: &hopcopyv1.JobSpec{}}
+	heldParts := destination.NewHeldPartPool(2 * units.MiB)
 	for index, directory := range f.directories {
 		assignment.Spec.Destinations = append(assignment.Spec.Destinations, &hopcopyv1.Location{Url: directory})
 		target, err := backend.Open(t.Context(), directory, store.Options{})
 		require.NoError(t, err)
 		served, err := destination.New(destination.Config{
 			JobID: "job", GatewayID: "gateway", Index: index, Assignment: assignment, Key: key, MemoryLimit: units.MiB,
-			GetStore: func() (store.Store, error) { return target, nil }, Logger: slog.Default(),
+			GetStore: func() (store.Store, error) { return target, nil }, Logger: slog.Default(), HeldParts: heldParts,
 			OpenAncestor: func(context.Context, string) (store.Store, error) { return nil, store.ErrUnavailable },
 		})
 		require.NoError(t, err)
