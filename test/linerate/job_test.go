@@ -47,6 +47,8 @@ type scenario struct {
 	connectionRate units.Gbps
 	// requestPriceFactor, unless zero, multiplies the fees of requests.
 	requestPriceFactor float64
+	// capFactor, unless zero, sets the cap to that multiple of the egress, at a price beside which other costs vanish.
+	capFactor float64
 	// isForDirectory makes the job claim only the directory of its objects.
 	isForDirectory bool
 	// injectFault, if set, precedes each request of the job. Its error is the response.
@@ -182,6 +184,13 @@ func describeCaller(request *membucket.Request) string {
 	}
 }
 
+func (s scenario) getEgressPrice() units.USDPerGB {
+	if s.capFactor > 0 {
+		return 50
+	}
+	return 0.05
+}
+
 func (r *jobRun) buildProfile() *profile.Profile {
 	var regions []profile.Region
 	var links []profile.Link
@@ -193,8 +202,8 @@ func (r *jobRun) buildProfile() *profile.Profile {
 			StoreWrite: profile.StoreAccess{USDPerThousandRequests: 0.005 * cmp.Or(r.requestPriceFactor, 1)},
 		})
 		links = append(links, profile.Link{
-			LinkKey: profile.LinkKey{Src: name, Dst: names[1-index]}, RatePerVM: r.vmRate, Price: 0.05, RTT: r.roundTripTime,
-			ConnectionRate: r.connectionRate,
+			LinkKey: profile.LinkKey{Src: name, Dst: names[1-index]}, RatePerVM: r.vmRate, RTT: r.roundTripTime,
+			Price: r.getEgressPrice(), ConnectionRate: r.connectionRate,
 		})
 	}
 	return profile.New(regions, links, profile.Tariff{})
@@ -226,6 +235,9 @@ func (r *jobRun) buildSpec() *hopcopyv1.JobSpec {
 		Source:             &hopcopyv1.Location{Region: sourceRegion, Url: "s3://source/data"},
 		Destinations:       []*hopcopyv1.Location{{Region: destinationRegion, Url: "s3://destination/data"}},
 		MaxCostNanodollars: new(int64(units.RoundUpUSD(1000))),
+	}
+	if r.capFactor > 0 {
+		spec.MaxCostNanodollars = new(int64(r.getEgressPrice().ComputeCost(r.totalBytes).Scale(r.capFactor)))
 	}
 	if r.isForDirectory {
 		spec.Selection = &hopcopyv1.Selection{Directories: []string{"run/"}}

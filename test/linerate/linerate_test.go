@@ -53,3 +53,13 @@ func TestSlowStoresAndSlowConnectionsKeepTheVMRate(t *testing.T) {
 	})
 	require.Greater(t, measured.steadyRate, units.Gbps(0.8*vmRate))
 }
+
+// The slack pays for about a second of bytes in flight, and a part takes twice that from its read to its commit.
+func TestPartsKeepTheVMRateUnderATightCap(t *testing.T) {
+	const vmRate = 0.2
+	measured := runScenario(t, scenario{
+		vmRate: vmRate, storeLatency: 200 * time.Millisecond, roundTripTime: 20 * time.Millisecond,
+		objectCount: 6, objectBytes: 100 * units.MB, capFactor: 1.1,
+	})
+	require.Greater(t, measured.steadyRate, units.Gbps(0.85*vmRate))
+}

@@ -52,6 +52,7 @@ func startEpoch(j *job, plan *replan.Plan, startsPeriod bool) topology.Overlay {
 		Estimates:          c.estimates,
 		Spec:               j.getSpec(),
 		Plan:               plan,
+		AdmittedPlan:       j.record.Job.AdmittedPlan,
 		Previous:           *j.publisher.Overlay(),
 		Peers:              peers,
 		IsListing:          j.record.Phase == phaseList,

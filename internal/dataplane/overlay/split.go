@@ -21,6 +21,9 @@ const (
 	// maxPieceFailureCount is the number of losses of one piece after which its target is replaced, although the
 	// topology has it.
 	maxPieceFailureCount = 3
+	// The chunks whose pieces take turns are lost with either end, so they get 1/openInFlightDivisor of the bytes in
+	// flight. See journal/buckets-in-flight.md.
+	openInFlightDivisor = 3
 )
 
 // A split is one transmission of a chunk in pieces.
@@ -96,7 +99,7 @@ func (s *sender) mayStartSplit(d *delivery) bool {
 		}
 	}
 	return count < s.neighborCount && hasCapacity(size, d.wireSize, s.memoryLimit/2) &&
-		hasCapacity(size, d.wireSize, units.Bytes(s.members.view.topology.GetMaxInFlightBytes()/2))
+		hasCapacity(size, d.wireSize, units.Bytes(s.members.view.topology.GetMaxInFlightBytes()/openInFlightDivisor))
 }
 
 // startSplit divides a ready chunk for its unsent destinations, and returns the first piece.

@@ -14,16 +14,8 @@ import (
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-const (
-	// minInFlightChunks is the least number of chunks that a source gateway may have in flight.
-	minInFlightChunks = 4
-	// A paced link sends to all of its peers at once, so each needs a chunk on every hop and one being committed.
-	// They may take sessionJobShare of the remaining bytes.
-	inFlightChunksPerPeer = 4
-	sessionJobShare       = 0.005
-	// minPieceBytes keeps the headers and confirmations of pieces under 0.1% of their bytes.
-	minPieceBytes = 256 * units.KiB
-)
+// minPieceBytes keeps the headers and confirmations of pieces under 0.1% of their bytes.
+const minPieceBytes = 256 * units.KiB
 
 // Input is what an overlay is derived from.
 type Input struct {
@@ -32,6 +24,8 @@ type Input struct {
 	Spec      *hopcopyv1.JobSpec
 	// Plan has no routes before a job has one.
 	Plan *replan.Plan
+	// AdmittedPlan is nil before admission.
+	AdmittedPlan *hopcopyv1.Plan
 	// Previous is the overlay in force. The new one shares its unchanged messages, so a delta need not compare them.
 	Previous Overlay
 	// Peers is sorted by ID, and has the slots of PlaceMembers.
@@ -208,20 +202,4 @@ func listDialedLinks(in *Input, paths []*wire.RegionPath) map[profile.LinkKey]bo
 		}
 	}
 	return dialed
-}
-
-// computeInFlightLimit returns the bound on one source gateway's unacknowledged bytes.
-func computeInFlightLimit(in *Input) units.Bytes {
-	vms := in.Plan.Message.GetVms()
-	var peerCount int32
-	var rate units.Gbps
-	for _, key := range in.Plan.ListLinks() {
-		if key.Src == in.SourceRegion {
-			peerCount += countNeighbors(vms, key.Src, key.Dst)
-			rate += in.Plan.LinkRates[key] / units.Gbps(max(vms[key.Src], 1))
-		}
-	}
-	affordableBytes := rate.BytesIn(units.ConvertSeconds(sessionJobShare * in.Plan.Message.GetDurationSeconds()))
-	sessionBytes := min(units.Bytes(inFlightChunksPerPeer*peerCount)*in.MaxChunkBytes, affordableBytes)
-	return max(in.Plan.MaxInFlightBytes, minInFlightChunks*in.MaxChunkBytes, sessionBytes)
 }
