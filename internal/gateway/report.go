@@ -58,11 +58,12 @@ func (g *gateway) buildState() *wire.Report {
 		UptimeNanos:   int64(spend.Uptime),
 		ReceivedBytes: int64(stats.ReceivedBytes),
 		WaitTimes: &wire.WaitTimes{
-			LinkNanos:   int64(stats.WaitTimes.Link),
-			CreditNanos: int64(stats.WaitTimes.Credit),
-			StoreNanos:  int64(stats.WaitTimes.Store),
-			CpuNanos:    int64(stats.WaitTimes.CPU),
-			MoneyNanos:  int64(stats.WaitTimes.Money),
+			LinkNanos:     int64(stats.WaitTimes.Link),
+			CreditNanos:   int64(stats.WaitTimes.Credit),
+			StoreNanos:    int64(stats.WaitTimes.Store),
+			CpuNanos:      int64(stats.WaitTimes.CPU),
+			MoneyNanos:    int64(stats.WaitTimes.Money),
+			InFlightNanos: int64(stats.WaitTimes.InFlight),
 		},
 	}
 	// A lease ends during an outage, which is no fault of the gateway.

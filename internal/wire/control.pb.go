@@ -3859,9 +3859,11 @@ type WaitTimes struct {
 	// The next hop granted no credit.
 	CreditNanos int64 `protobuf:"varint,2,opt,name=credit_nanos,json=creditNanos,proto3" json:"credit_nanos,omitempty"`
 	// A source waited for reads, or a destination withheld credit while it waited for writes.
-	StoreNanos    int64 `protobuf:"varint,3,opt,name=store_nanos,json=storeNanos,proto3" json:"store_nanos,omitempty"`
-	CpuNanos      int64 `protobuf:"varint,4,opt,name=cpu_nanos,json=cpuNanos,proto3" json:"cpu_nanos,omitempty"`
-	MoneyNanos    int64 `protobuf:"varint,5,opt,name=money_nanos,json=moneyNanos,proto3" json:"money_nanos,omitempty"`
+	StoreNanos int64 `protobuf:"varint,3,opt,name=store_nanos,json=storeNanos,proto3" json:"store_nanos,omitempty"`
+	CpuNanos   int64 `protobuf:"varint,4,opt,name=cpu_nanos,json=cpuNanos,proto3" json:"cpu_nanos,omitempty"`
+	MoneyNanos int64 `protobuf:"varint,5,opt,name=money_nanos,json=moneyNanos,proto3" json:"money_nanos,omitempty"`
+	// A source had Topology.max_in_flight_bytes unacknowledged, and waited for no link.
+	InFlightNanos int64 `protobuf:"varint,6,opt,name=in_flight_nanos,json=inFlightNanos,proto3" json:"in_flight_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3927,6 +3929,13 @@ func (x *WaitTimes) GetCpuNanos() int64 {
 func (x *WaitTimes) GetMoneyNanos() int64 {
 	if x != nil {
 		return x.MoneyNanos
+	}
+	return 0
+}
+
+func (x *WaitTimes) GetInFlightNanos() int64 {
+	if x != nil {
+		return x.InFlightNanos
 	}
 	return 0
 }
@@ -4576,7 +4585,7 @@ const file_wire_control_proto_rawDesc = "" +
 	"exit_cause\x18\x80\x05 \x01(\tR\texitCause\x1aB\n" +
 	"\x14StoreIdentitiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xac\x01\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xd4\x01\n" +
 	"\tWaitTimes\x12\x1d\n" +
 	"\n" +
 	"link_nanos\x18\x01 \x01(\x03R\tlinkNanos\x12!\n" +
@@ -4585,7 +4594,8 @@ const file_wire_control_proto_rawDesc = "" +
 	"storeNanos\x12\x1b\n" +
 	"\tcpu_nanos\x18\x04 \x01(\x03R\bcpuNanos\x12\x1f\n" +
 	"\vmoney_nanos\x18\x05 \x01(\x03R\n" +
-	"moneyNanos\"\xda\x01\n" +
+	"moneyNanos\x12&\n" +
+	"\x0fin_flight_nanos\x18\x06 \x01(\x03R\rinFlightNanos\"\xda\x01\n" +
 	"\vStoreSample\x12\x12\n" +
 	"\x04salt\x18\x01 \x01(\x06R\x04salt\x127\n" +
 	"\rsource_demand\x18\x02 \x01(\v2\x12.hopcopy.v1.DemandR\fsourceDemand\x12+\n" +

@@ -45,6 +45,8 @@ type testNetwork struct {
 	bufferBytes  units.Bytes
 	// pieceBytes is zero if chunks travel whole.
 	pieceBytes units.Bytes
+	// maxInFlightBytes is zero for the default.
+	maxInFlightBytes units.Bytes
 	// beforeChunk runs at the start of each chunk handler.
 	beforeChunk func(ctx context.Context, gatewayID string) error
 	handleCall  func(ctx context.Context, gatewayID string, request []byte) ([]byte, error)
@@ -244,7 +246,7 @@ func (w *testNetwork) publishRoutes(routes ...*hopcopyv1.Route) {
 	for _, peer := range w.peers {
 		topology := &wire.Topology{
 			SourceRegion: "source", DestinationRegions: w.destinations, Peers: slices.Clone(w.peers),
-			MessagePaths: w.messagePaths, MaxInFlightBytes: int64(64 * units.MiB),
+			MessagePaths: w.messagePaths, MaxInFlightBytes: int64(cmp.Or(w.maxInFlightBytes, 64*units.MiB)),
 			MaxChunkBytes: int64(cmp.Or(w.pieceBytes, w.chunkBytes)),
 		}
 		topology.Peers = slices.DeleteFunc(topology.Peers,

@@ -203,7 +203,7 @@ func (n *Node) runMaintenance() {
 		n.executor.withLock(func() {
 			now := time.Now()
 			waitsForStore := n.sender.waitsForLoads() || stats.WithholdsCredit && n.relay.waitsForHandlers()
-			n.waitTimes.addTick(now.Sub(lastTick), stats, lacksMoney, waitsForStore)
+			n.waitTimes.addTick(now.Sub(lastTick), stats, lacksMoney, waitsForStore, n.sender.isAtInFlightLimit())
 			lastTick = now
 			n.relay.inspectBranches(stats.Links, now)
 			n.sender.handleTick(stats, now)

@@ -84,7 +84,20 @@ func newSender(r *relay, memoryLimit units.Bytes) *sender {
 func (s *sender) isIdle() bool { return len(s.deliveries.entries) == 0 }
 
 // waitsForLoads reports whether the routes have no chunk to send although loads are running.
-func (s *sender) waitsForLoads() bool { return s.loadingBytes > 0 && len(s.readyQueue) == 0 }
+func (s *sender) waitsForLoads() bool {
+	return s.loadingBytes > 0 && len(s.readyQueue) == 0 && !s.isAtInFlightLimit()
+}
+
+// isAtInFlightLimit reports whether the routes have no chunk to send because the limit admits none. It is false if
+// running loads hold most of that limit.
+func (s *sender) isAtInFlightLimit() bool {
+	return len(s.readyQueue) == 0 && len(s.admissionQueue) > 0 && 2*s.loadingBytes < s.inFlightBytes &&
+		!s.fitsInFlightLimit(s.selectAdmission())
+}
+
+func (s *sender) fitsInFlightLimit(d *delivery) bool {
+	return hasCapacity(s.inFlightBytes, d.Size, units.Bytes(s.members.view.topology.GetMaxInFlightBytes()))
+}
 
 // applyView is called after the membership has replaced previous.
 func (s *sender) applyView(previous *view, departedKeys []gatewayKey, now time.Time) {
@@ -210,8 +223,7 @@ func (s *sender) advanceDeliveries() {
 	}
 	for len(s.admissionQueue) > 0 && s.members.view.topology != nil {
 		d := s.selectAdmission()
-		if !hasCapacity(s.loadedBytes, d.Size, s.memoryLimit) || !s.mayLoadAhead(d) ||
-			!hasCapacity(s.inFlightBytes, d.Size, units.Bytes(s.members.view.topology.GetMaxInFlightBytes())) {
+		if !hasCapacity(s.loadedBytes, d.Size, s.memoryLimit) || !s.mayLoadAhead(d) || !s.fitsInFlightLimit(d) {
 			return
 		}
 		s.admissionQueue = removeElement(s.admissionQueue, d)

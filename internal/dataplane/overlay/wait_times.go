@@ -8,11 +8,13 @@ import (
 
 // WaitTimes is the cumulative time for which each resource kept a node from moving more chunks. No time counts twice.
 type WaitTimes struct {
-	Link, Credit, Store, CPU, Money time.Duration
+	Link, Credit, Store, CPU, Money, InFlight time.Duration
 }
 
 // addTick attributes the time since the previous tick. A cause takes precedence over those that it also produces.
-func (w *WaitTimes) addTick(elapsed time.Duration, stats transport.Stats, lacksMoney, waitsForStore bool) {
+func (w *WaitTimes) addTick(
+	elapsed time.Duration, stats transport.Stats, lacksMoney, waitsForStore, isAtInFlightLimit bool,
+) {
 	// The ticker drops the ticks in which the process did not run.
 	w.CPU += max(elapsed.Round(maintenanceInterval)-maintenanceInterval, 0)
 	var networkCount, creditCount int
@@ -36,5 +38,7 @@ func (w *WaitTimes) addTick(elapsed time.Duration, stats transport.Stats, lacksM
 		w.Credit += maintenanceInterval
 	case networkCount > 0:
 		w.Link += maintenanceInterval
+	case isAtInFlightLimit:
+		w.InFlight += maintenanceInterval
 	}
 }

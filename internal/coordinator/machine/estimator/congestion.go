@@ -14,6 +14,8 @@ const (
 	congestedShare  = 0.75
 	// A link whose senders wait for loadedShare of a window shows that the job offers more than it delivers.
 	loadedShare = 0.25
+	// Sources that are idle for more than idleShare of a window explain most of a shortfall to congestedShare.
+	idleShare = 0.15
 	// The scale follows the mean of scaleWindowCount windows, if that differs from the plan by more than stepChange.
 	scaleWindowCount = 4
 	minScale         = 0.01
@@ -70,7 +72,10 @@ func (c *congestion) applyWindow(o *Observation, w *timeWindow, endpointRegions 
 	hasBusyCPU, hasBusyRelay, hasOtherWait := summarizeWaits(w, endpointRegions)
 	source := w.regions[endpointRegions[0]]
 	hasTasks := source.idleVMCount*measuredVMsPerMissingVM <= source.vmCount
-	c.isLoaded = (hasBusyLink || hasBusyRelay) && !hasOtherWait && hasTasks
+	// Sources that idle at their limit on bytes in flight send in bursts, for which links wait too. A scaled plan would
+	// lower that limit further.
+	isOffered := hasTasks && source.inFlightWait <= idleShare*float64(source.vmCount)
+	c.isLoaded = (hasBusyLink && isOffered || hasBusyRelay && hasTasks) && !hasOtherWait
 	c.deliveredShare = float64(delivered / planned)
 	isCommon := c.isLoaded && plannedOnShortLinks >= commonPlanShare*planned
 	isExplained := areLinksTheLimit(o, w, endpointRegions[1:], hasBusyCPU)

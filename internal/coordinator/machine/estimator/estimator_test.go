@@ -34,6 +34,8 @@ type traffic struct {
 	isLimited, isUnreachable bool
 	// isCPUBound applies to the sender.
 	isCPUBound bool
+	// linkWait and inFlightWait are the sender's waits for parts of the window.
+	linkWait, inFlightWait time.Duration
 }
 
 func newFixture() *fixture {
@@ -63,10 +65,13 @@ func (f *fixture) runWindows(count int, first, second traffic) {
 		for index := range f.observation.Gateways {
 			g := &f.observation.Gateways[index]
 			report := &wire.Report{UptimeNanos: g.Counters.UptimeNanos + int64(WindowDuration)}
-			report.WaitTimes = &wire.WaitTimes{CpuNanos: g.Counters.WaitTimes.GetCpuNanos()}
+			report.WaitTimes = &wire.WaitTimes{
+				CpuNanos: g.Counters.WaitTimes.GetCpuNanos(), InFlightNanos: g.Counters.WaitTimes.GetInFlightNanos(),
+			}
 			for key, sample := range map[profile.LinkKey]traffic{firstHop: first, secondHop: second} {
 				if key.Src == g.Region {
 					report.Links = append(report.Links, addTraffic(g.Counters.FindLink(key.Dst), key.Dst, sample))
+					report.WaitTimes.InFlightNanos += int64(sample.inFlightWait)
 				}
 				if key.Src == g.Region && sample.isCPUBound {
 					report.WaitTimes.CpuNanos += int64(WindowDuration)
@@ -88,6 +93,7 @@ func addTraffic(previous *wire.LinkReport, region string, sample traffic) *wire.
 		WrittenBytes:   previous.GetWrittenBytes() + size,
 		DeliveredBytes: previous.GetDeliveredBytes() + size, Spent: previous.GetSpent() + size*107/1000,
 	}
+	link.NetworkLimitedNanos += int64(sample.linkWait)
 	if sample.isLimited {
 		link.NetworkLimitedNanos += int64(WindowDuration)
 	}
@@ -103,6 +109,15 @@ func TestOnlyTheLinkThatWasTheLimitIsLowered(t *testing.T) {
 	f.runWindows(3, traffic{rate: 3, isLimited: true}, traffic{rate: 3})
 	assert.InEpsilon(t, 3, float64(f.EstimateLinkRate(firstHop)), 0.01)
 	assert.InEpsilon(t, 4, float64(f.EstimateLinkRate(secondHop)), 0.01)
+}
+
+func TestShortfallOfASourceAtItsInFlightLimitDoesNotScaleTheEstimates(t *testing.T) {
+	for inFlightWait, expectedScale := range map[time.Duration]float64{0: 0.5, WindowDuration / 2: 1} {
+		f := newFixture()
+		short := traffic{rate: profileRate / 2, linkWait: WindowDuration / 3, inFlightWait: inFlightWait}
+		f.runWindows(scaleWindowCount, short, traffic{rate: short.rate})
+		assert.InEpsilon(t, expectedScale, f.GetScale(), 0.01, "inFlightWait %v", inFlightWait)
+	}
 }
 
 func TestSilentReceiverDoesNotLowerItsLink(t *testing.T) {

@@ -35,7 +35,7 @@ type regionSample struct {
 	isUnsettled bool
 	payloadRate units.Gbps
 	// The waits are mean numbers of waiting gateways.
-	storeWait, cpuWait, moneyWait float64
+	storeWait, cpuWait, moneyWait, inFlightWait float64
 }
 
 func (r regionSample) isCPUBound() bool { return r.cpuWait > cpuBoundShare*float64(r.vmCount) }
@@ -107,6 +107,7 @@ func (w *timeWindow) addGateway(g Gateway, previous *wire.Report, network *profi
 	region.storeWait += computeWaitShare((*wire.WaitTimes).GetStoreNanos)
 	region.cpuWait += computeWaitShare((*wire.WaitTimes).GetCpuNanos)
 	region.moneyWait += computeWaitShare((*wire.WaitTimes).GetMoneyNanos)
+	region.inFlightWait += computeWaitShare((*wire.WaitTimes).GetInFlightNanos)
 	w.regions[g.Region] = region
 
 	for _, report := range current.Links {
