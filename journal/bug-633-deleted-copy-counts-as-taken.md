@@ -25,4 +25,4 @@ the key fails by name, `--existing replace` sends it, and a warning names the ro
   Sending the key: that repeats all of them. A time in the file, to spare later deliveries: it would rely on clocks again.
 - **Cost.** One read for each denied enclosing root in a listing and in each inspection. A deleting job makes one lookup and one write for each nested root of a segment.
   Once the file exists, jobs with the narrow grant fail taken keys until someone deletes it. A deletion by an earlier release left no file, and a job that cannot write it only warns.
-- **Tests.** `TestCopyIsNotConsumedIfAnUnreadableEnclosingRootMayHaveDeletedIt`, `TestCopyIsNotConsumedBelowAnUnreadableNestedRoot`.
+- **Tests.** `TestCopyIsNotConsumedIfAnUnreadableEnclosingRootMayHaveDeletedIt`, `TestCopyIsNotConsumedBelowAnUnreadableNestedRoot`, and on real processes `TestDeliverOnceFailsAKeyThatAnUnreadableEnclosingRootHasDeleted`.
