@@ -88,3 +88,28 @@ func TestGatewayKeepsSeveralTasksForEachOfTwoLargeDemands(t *testing.T) {
 	}
 	require.Equal(t, map[uint32]int{0b11: 5, 0b10: 5}, countsByMask)
 }
+
+func TestGatewayKeepsTwoBackgroundTasksForEachOfManyEqualDemands(t *testing.T) {
+	q := NewQueue()
+	expected := map[uint32]int{}
+	for index := range 6 {
+		addMaskSegments(q, 1<<index, 100)
+		expected[1<<index] = 2
+	}
+	var tasks []*wire.Task
+	countsByMask := map[uint32]int{}
+	for {
+		index, isFound := q.Ready.FindMinorSegment(AllSentinels, tasks)
+		if !isFound {
+			break
+		}
+		segmentTask, _ := q.AssignSegment(index, AllDestinations)
+		segmentTask.IsBackground = true
+		tasks = append(tasks, &wire.Task{Kind: &wire.Task_Segment{Segment: segmentTask}})
+		countsByMask[segmentTask.DemandMask]++
+	}
+	require.Equal(t, expected, countsByMask)
+	_, isIdle, isFound := q.Ready.FindLaggingSegment(AllSentinels, tasks)
+	require.True(t, isFound, "a gateway that asks for more gets a segment")
+	require.False(t, isIdle)
+}

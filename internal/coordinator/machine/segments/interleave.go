@@ -22,6 +22,10 @@ const (
 	// gateway keeps one task per segmentsPerMinTask unassigned segments of a demand, up to its share of minTaskBudget.
 	segmentsPerMinTask = 256
 	minTaskBudget      = 10
+	// From minCrowdedGroupCount demands on, one segment of each fills a gateway's backlog, which returns any further one.
+	// Background tasks then keep the routes of all demands busy, until minCrowdedSegmentCount of their segments are left.
+	minCrowdedGroupCount   = 4
+	minCrowdedSegmentCount = 32
 	// Of more than maxOwnGroupCount demands, only the largest are sent at all times, like those that a plan gives routes
 	// of their own. The others share routes, whose links have their planned loads only if the tasks are a fair sample.
 	maxOwnGroupCount      = solver.MaxDestinations
@@ -139,12 +143,12 @@ func (g *demandGroup) selectNextIndex() uint64 {
 }
 
 // getMinTaskCount returns how many tasks keep the routes of g, one of groupCount groups, busy at one gateway.
-func (g *demandGroup) getMinTaskCount(isMinor bool, groupCount int) int {
+func (g *demandGroup) getMinTaskCount(isBackground bool, groupCount int) int {
 	count := min(int(g.indexes.GetCardinality()/segmentsPerMinTask), minTaskBudget/groupCount)
 	switch {
 	case !g.isOwn:
 		return sharedTasksPerGateway
-	case isMinor:
+	case isBackground:
 		return max(minorTasksPerGateway, count)
 	default:
 		return max(1, count)
@@ -154,8 +158,9 @@ func (g *demandGroup) getMinTaskCount(isMinor bool, groupCount int) int {
 // groupLoad is the part of a gateway's tasks that serves one group.
 type groupLoad struct {
 	*demandGroup
-	isMinor      bool
-	minTaskCount int
+	// isBackground is set if background tasks make up minTaskCount. A minor group has no others.
+	isMinor, isBackground bool
+	minTaskCount          int
 	// foregroundCount and foregroundBytes omit background tasks.
 	taskCount, foregroundCount int
 	foregroundBytes            int64
@@ -179,8 +184,11 @@ func (r *Ready) listGroupLoads(order *dispatchOrder, tasks []*wire.Task) (loads 
 			ownMasks = append(ownMasks, group.mask)
 		}
 		isMinor := largest.bytes > minorDivisor*group.bytes
+		isBackground := isMinor ||
+			group.isOwn && len(groups) >= minCrowdedGroupCount && group.indexes.GetCardinality() > minCrowdedSegmentCount
 		loads = append(loads, groupLoad{
-			demandGroup: group, isMinor: isMinor, minTaskCount: group.getMinTaskCount(isMinor, groupCount),
+			demandGroup: group, isMinor: isMinor, isBackground: isBackground,
+			minTaskCount: group.getMinTaskCount(isBackground, groupCount),
 		})
 	}
 	for _, task := range tasks {
@@ -216,7 +224,7 @@ func (r *Ready) FindLaggingSegment(limit SentinelLimit, tasks []*wire.Task) (ind
 		if load.isMinor {
 			continue
 		}
-		lacksTasks := load.foregroundCount < load.minTaskCount
+		lacksTasks := !load.isBackground && load.foregroundCount < load.minTaskCount
 		share := float64(1+load.foregroundBytes) / float64(load.bytes)
 		if isIdle && !lacksTasks {
 			continue
@@ -229,10 +237,10 @@ func (r *Ready) FindLaggingSegment(limit SentinelLimit, tasks []*wire.Task) (ind
 	return index, isIdle, !math.IsInf(lowestShare, 1)
 }
 
-// FindMinorSegment returns the next segment of a minor demand for which a gateway has too few tasks.
+// FindMinorSegment returns the next segment of a demand for which a gateway needs another background task.
 func (r *Ready) FindMinorSegment(limit SentinelLimit, tasks []*wire.Task) (index uint64, isFound bool) {
 	for _, load := range r.listGroupLoads(r.getCurrentOrder(limit), tasks) {
-		if load.isMinor && load.taskCount < load.minTaskCount {
+		if load.isBackground && load.taskCount < load.minTaskCount {
 			index = max(index, load.selectNextIndex())
 			isFound = true
 		}
