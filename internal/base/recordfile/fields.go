@@ -1,15 +1,12 @@
 package recordfile
 
 import (
-	"encoding/binary"
 	"fmt"
 	"math"
-	"strings"
+	"unsafe"
 
 	"github.com/hopcopy/hopcopy/internal/base/varfield"
 )
-
-const arenaBytes = 16 << 10
 
 // Writer appends the fields of records.
 type Writer struct {
@@ -19,40 +16,53 @@ type Writer struct {
 }
 
 // NewWriter returns a writer with an initial capacity in bytes.
-func NewWriter(capacity int) *Writer { return &Writer{body: make([]byte, 0, capacity)} }
+func NewWriter(capacity int) *Writer { return &Writer{body: bodyBuffers.TakeBuffer(capacity)} }
 
 // WriteUint appends a varint.
-func (w *Writer) WriteUint(value uint64) { w.body = binary.AppendUvarint(w.body, value) }
+func (w *Writer) WriteUint(value uint64) {
+	for ; value >= 0x80; value >>= 7 {
+		w.body = append(w.body, byte(value)|0x80)
+	}
+	w.body = append(w.body, byte(value)) // Unlike binary.AppendUvarint, this stores only the length of w.body.
+}
 
 // WriteInt appends a zigzag varint.
-func (w *Writer) WriteInt(value int64) { w.body = binary.AppendVarint(w.body, value) }
+func (w *Writer) WriteInt(value int64) { w.WriteUint(uint64(value<<1) ^ uint64(value>>63)) }
 
 // WriteFixed appends value without a length.
 func (w *Writer) WriteFixed(value []byte) { w.body = append(w.body, value...) }
 
 // WriteText appends the length and the bytes of value.
-func (w *Writer) WriteText(value string) { w.body = varfield.AppendString(w.body, value) }
+func (w *Writer) WriteText(value string) {
+	if w.WriteUint(uint64(len(value))); value != "" {
+		w.body = append(w.body, value...)
+	}
+}
 
 // WriteDelta appends the length of the prefix that value shares with previous, and the remaining suffix.
 func (w *Writer) WriteDelta(previous, value string) {
-	w.body = varfield.AppendDelta(w.body, previous, value)
+	prefixLength := len(value)
+	if value != previous {
+		prefixLength = varfield.CountSharedBytes(previous, value)
+	}
+	w.WriteUint(uint64(prefixLength))
+	w.WriteText(value[prefixLength:])
 	w.deltaBytes += len(value)
 }
 
 // Reader reads the fields that a Writer wrote. After an error it returns zero values, and Finish reports the error.
 type Reader struct {
 	decoder varfield.Decoder
-	// text is a copy of the input, so that strings are slices of one allocation.
+	// text is the input, so that strings are slices of one allocation.
 	text string
 	// deltaBytes is the total length of the strings that ReadDelta has allocated.
 	deltaBytes int
-	// arena holds the most recent of those strings, so that they share one allocation.
-	arena strings.Builder
-	err   error
+	err        error
 }
 
+// newReader takes ownership of body, which nothing may modify afterwards.
 func newReader(body []byte) *Reader {
-	return &Reader{decoder: *varfield.NewDecoder(body), text: string(body)}
+	return &Reader{decoder: *varfield.NewDecoder(body), text: unsafe.String(unsafe.SliceData(body), len(body))}
 }
 
 func (r *Reader) getOffset() int { return len(r.text) - r.decoder.CountUnreadBytes() }
@@ -71,6 +81,9 @@ func (r *Reader) rejectField(offset int, format string, arguments ...any) {
 
 // ReadUint reads a varint of at most limit.
 func (r *Reader) ReadUint(limit uint64) uint64 {
+	if value, isRead := r.decoder.ReadShortInteger(limit); isRead {
+		return value
+	}
 	offset := r.getOffset()
 	value := r.decoder.ReadInteger(limit)
 	if r.decoder.HasFailed() {
@@ -100,17 +113,10 @@ func (r *Reader) ReadDelta(previous string) string {
 		r.Reject("strings expand to more than %d bytes", maxBodyBytes)
 		return ""
 	}
-	if prefix == "" || suffix == "" {
-		return prefix + suffix // Does not allocate.
+	if prefix == "" {
+		return suffix
 	}
-	length := len(prefix) + len(suffix)
-	if r.arena.Cap()-r.arena.Len() < length {
-		r.arena.Reset()
-		r.arena.Grow(max(length, arenaBytes))
-	}
-	r.arena.WriteString(prefix)
-	r.arena.WriteString(suffix)
-	return r.arena.String()[r.arena.Len()-length:]
+	return r.decoder.JoinStrings(prefix, suffix)
 }
 
 // Finish returns the first error, or an error if bytes remain.
@@ -122,6 +128,9 @@ func (r *Reader) Finish() error {
 }
 
 func (r *Reader) readBytes(length int) string {
+	if length == 0 {
+		return ""
+	}
 	offset := r.getOffset()
 	field := r.decoder.ReadBytes(uint64(length))
 	if r.decoder.HasFailed() {

@@ -15,6 +15,8 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 	"lukechampine.com/blake3"
+
+	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 )
 
 const (
@@ -29,6 +31,8 @@ const (
 	magicSize        = 4
 	headerSize       = magicSize + 1 + 4
 	codecConcurrency = 8
+	// maxReusedBytes bounds the buffers that stay allocated between files.
+	maxReusedBytes = 2 << 20
 )
 
 var (
@@ -54,6 +58,8 @@ var (
 	})
 )
 
+var bodyBuffers, frameBuffers = pipeline.NewSharedBufferPool[byte](), pipeline.NewSharedBufferPool[byte]()
+
 // Format identifies the record layout of a file.
 type Format struct {
 	// Magic has four bytes.
@@ -74,13 +80,19 @@ func (f Format) EncodeChecked(writer *Writer, recordCount int) ([]byte, error) {
 	return f.Encode(writer, recordCount), nil
 }
 
-// Encode returns the file that holds the recordCount records in writer. The caller keeps them within the limits of
-// EncodeChecked.
+// Encode returns the file that holds the recordCount records in writer, and empties writer. The caller keeps them within
+// the limits of EncodeChecked.
 func (f Format) Encode(writer *Writer, recordCount int) []byte {
-	content := make([]byte, 0, headerSize+len(writer.body)+ChecksumSize)
+	frame := getCompressor().EncodeAll(writer.body, frameBuffers.TakeBuffer(len(writer.body)))
+	if cap(writer.body) <= maxReusedBytes {
+		bodyBuffers.ReleaseBuffer(writer.body)
+		defer frameBuffers.ReleaseBuffer(frame)
+	}
+	*writer = Writer{}
+	content := make([]byte, 0, headerSize+len(frame)+ChecksumSize)
 	content = append(append(content, f.Magic...), f.Version)
 	content = binary.LittleEndian.AppendUint32(content, uint32(recordCount))
-	content = getCompressor().EncodeAll(writer.body, content)
+	content = append(content, frame...)
 	return append(content, computeChecksum(content)...)
 }
 

@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"strings"
+	"unsafe"
 )
 
 // AppendString appends the length and the bytes of text.
@@ -42,7 +44,12 @@ type Decoder struct {
 	// offset advances instead of input, whose assignment would need a write barrier.
 	offset    int
 	hasFailed bool
+	// arena holds the most recent strings, so that they share one allocation.
+	arena strings.Builder
 }
+
+// arenaBytes bounds the memory that a short string keeps allocated.
+const arenaBytes = 4 << 10
 
 // NewDecoder returns a decoder of input, which it does not copy.
 func NewDecoder(input []byte) *Decoder { return &Decoder{input: input} }
@@ -62,8 +69,20 @@ func (d *Decoder) RejectInput() {
 	d.hasFailed = true
 }
 
+// ReadShortInteger is ReadInteger for a valid varint of one byte, and can be inlined. It consumes no other field.
+func (d *Decoder) ReadShortInteger(limit uint64) (value uint64, isRead bool) {
+	if d.offset < len(d.input) && uint64(d.input[d.offset]) <= min(limit, 0x7f) {
+		d.offset++
+		return uint64(d.input[d.offset-1]), true
+	}
+	return 0, false
+}
+
 // ReadInteger reads a varint of at most limit.
 func (d *Decoder) ReadInteger(limit uint64) uint64 {
+	if value, isRead := d.ReadShortInteger(limit); isRead {
+		return value
+	}
 	value, length := binary.Uvarint(d.input[d.offset:])
 	if length <= 0 || value > limit {
 		d.RejectInput()
@@ -88,12 +107,30 @@ func (d *Decoder) ReadBytes(length uint64) []byte {
 }
 
 // ReadString reads a string that AppendString wrote.
-func (d *Decoder) ReadString() string { return string(d.readField()) }
+func (d *Decoder) ReadString() string { return d.readSuffix("") }
 
 // ReadDelta reads a string that AppendDelta wrote with the same previous value.
 func (d *Decoder) ReadDelta(previous string) string {
-	prefixLength := d.ReadInteger(uint64(len(previous)))
-	return previous[:prefixLength] + string(d.readField())
+	return d.readSuffix(previous[:d.ReadInteger(uint64(len(previous)))])
 }
 
-func (d *Decoder) readField() []byte { return d.ReadBytes(d.ReadInteger(math.MaxUint64)) }
+// readSuffix returns prefix followed by the next string.
+func (d *Decoder) readSuffix(prefix string) string {
+	suffix := d.ReadBytes(d.ReadInteger(math.MaxUint64))
+	return d.JoinStrings(prefix, unsafe.String(unsafe.SliceData(suffix), len(suffix)))
+}
+
+// JoinStrings returns prefix + suffix in memory that it shares with other results, and never with suffix.
+func (d *Decoder) JoinStrings(prefix, suffix string) string {
+	if suffix == "" {
+		return prefix
+	}
+	length := len(prefix) + len(suffix)
+	if d.arena.Cap()-d.arena.Len() < length {
+		d.arena.Reset()
+		d.arena.Grow(max(length, min(length+d.CountUnreadBytes(), arenaBytes)))
+	}
+	d.arena.WriteString(prefix)
+	d.arena.WriteString(suffix)
+	return d.arena.String()[d.arena.Len()-length:]
+}
