@@ -152,20 +152,29 @@ func (m *Meter) SetPrice(region string, price units.USDPerGB) {
 
 // SpendOnRequests debits amount for count store requests. It blocks until the grant covers amount.
 func (m *Meter) SpendOnRequests(ctx context.Context, count int64, amount units.Money) error {
-	return m.awaitDebit(ctx, amount, func() (bool, error) {
-		now := time.Now()
-		if err := m.checkLease(now); err != nil {
-			return false, err
-		}
-		if amount > max(m.computeBalance(), 0) || hasExpired(m.requestDeadline, now) {
-			return false, nil
-		}
-		m.spent += amount
-		m.requestSpent += amount
-		m.requestCount += count
-		m.checkLowBalance()
-		return true, nil
-	})
+	m.mutex.Lock()
+	isDebited, err := m.debitRequests(count, amount) // The closure of a wait would be one allocation for each object.
+	m.mutex.Unlock()
+	if isDebited || err != nil {
+		return err
+	}
+	return m.awaitDebit(ctx, amount, func() (bool, error) { return m.debitRequests(count, amount) })
+}
+
+// debitRequests requires mutex.
+func (m *Meter) debitRequests(count int64, amount units.Money) (isDebited bool, _ error) {
+	now := time.Now()
+	if err := m.checkLease(now); err != nil {
+		return false, err
+	}
+	if amount > max(m.computeBalance(), 0) || hasExpired(m.requestDeadline, now) {
+		return false, nil
+	}
+	m.spent += amount
+	m.requestSpent += amount
+	m.requestCount += count
+	m.checkLowBalance()
+	return true, nil
 }
 
 // HoldForRequest reserves maxAmount for a store request whose cost only its response reveals. It blocks until the

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
+	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/dataplane/chunk"
 	"github.com/hopcopy/hopcopy/internal/gateway/compare"
@@ -183,6 +184,8 @@ func (d *Destination) listParts(ctx context.Context, upload store.Upload) (parts
 	return parts, err
 }
 
+var receiptBuffers = pipeline.NewSharedBufferPool[receipt.Receipt]()
+
 // decodeAndWriteReceipts waits for memory first, because the requests of all sources may queue at one gateway.
 func (d *Destination) decodeAndWriteReceipts(ctx context.Context, target store.Store, pass *wire.Pass,
 	request *wire.WriteReceiptsRequest,
@@ -194,10 +197,11 @@ func (d *Destination) decodeAndWriteReceipts(ctx context.Context, target store.S
 		return nil, err
 	}
 	defer release()
-	receipts, err := receipt.Decode(request.GetReceipts())
+	receipts, err := receipt.DecodeWithPool(request.GetReceipts(), receiptBuffers)
 	if err != nil {
 		return nil, outcome.WithClass(outcome.Fatal, err)
 	}
+	defer receiptBuffers.ReleaseBuffer(receipts)
 	if !request.GetIsPartial() {
 		return nil, d.writeReceipts(ctx, target, pass, request, receipts)
 	}

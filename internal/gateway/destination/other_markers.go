@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
@@ -24,6 +25,8 @@ type markerSuspender struct {
 	pass  uint32
 	// pendingNames holds the files of the nested roots. It is nil until the enclosing roots' markers are suspended.
 	pendingNames map[string]bool
+	// completedPass is pass if no marker remains, and otherwise nil. It spares each object the mutex.
+	completedPass atomic.Pointer[uint32]
 	// nestedNames is the first value of pendingNames in pass. It is replaced, never modified.
 	nestedNames map[string]bool
 }
@@ -104,9 +107,13 @@ func (f *finisher) readEnclosingMarkers(ctx context.Context) (err error) {
 // suspendOtherMarkers precedes each change of key.
 func (d *Destination) suspendOtherMarkers(ctx context.Context, pass *wire.Pass, key string) error {
 	s := &d.markerSuspender
+	if completed := s.completedPass.Load(); completed != nil && *completed == pass.GetNumber() {
+		return nil
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.pendingNames == nil || s.pass != pass.GetNumber() {
+		s.completedPass.Store(nil)
 		writer, err := d.writers.prepareWrite(ctx)
 		if err != nil {
 			return err
@@ -126,6 +133,9 @@ func (d *Destination) suspendOtherMarkers(ctx context.Context, pass *wire.Pass, 
 		s.pass = pass.GetNumber()
 	}
 	if len(s.pendingNames) == 0 {
+		if s.pendingNames != nil {
+			s.completedPass.Store(new(s.pass))
+		}
 		return nil
 	}
 	for prefix := range manifest.IterateParents(key) {

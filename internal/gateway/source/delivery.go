@@ -105,6 +105,9 @@ func (d *delivery) loadChunk(ctx context.Context) (*buffer.Buffer, error) {
 		builder.OfferTranscoding(source.config.Network)
 	}
 	body, entryIndexes := d.readBody(ctx, builder)
+	if body.Objects != nil {
+		defer releasePack(body.Objects)
+	}
 	if len(entryIndexes) == 0 {
 		builder.Discard()
 		return nil, errEmptyChunk

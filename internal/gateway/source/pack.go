@@ -1,6 +1,7 @@
 package source
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"sync"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
+	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/dataplane/chunk"
 	"github.com/hopcopy/hopcopy/internal/store"
@@ -75,9 +77,17 @@ func (s *chunkSender) startPack(dispatchCtx context.Context, plan chunkPlan) err
 	})
 }
 
+var packBuffers = pipeline.NewSharedBufferPool[store.WholeObject]()
+
+// releasePack reuses the objects of a body that readPack has returned.
+func releasePack(objects []store.WholeObject) {
+	clear(objects) // Their content would keep a chunk's memory allocated.
+	packBuffers.ReleaseBuffer(objects)
+}
+
 // readPack reads the objects of plan concurrently, and omits those that fail.
 func (s *chunkSender) readPack(ctx context.Context, plan chunkPlan, content []byte) (chunk.Body, []int) {
-	objects := make([]store.WholeObject, len(plan.entryIndexes))
+	objects := packBuffers.TakeBuffer(len(plan.entryIndexes))[:len(plan.entryIndexes)]
 	errs := make([]error, len(plan.entryIndexes))
 	for i, entryIndex := range plan.entryIndexes {
 		objects[i].Source = s.tracker.entries[entryIndex].Object
@@ -113,30 +123,35 @@ func (s *chunkSender) readPack(ctx context.Context, plan chunkPlan, content []by
 			s.tracker.recordError(entryIndex, plan.mask, errs[i])
 			continue
 		}
-		objects[len(entryIndexes)] = objects[i]
+		if len(entryIndexes) < i {
+			objects[len(entryIndexes)] = objects[i]
+		}
 		entryIndexes = append(entryIndexes, entryIndex)
 	}
+	clear(objects[len(entryIndexes):])
 	body := chunk.Body{Objects: objects[:len(entryIndexes)]}
 	body.MayReplace, body.Conditions = s.tracker.describeConditions(entryIndexes...)
 	return body, entryIndexes
 }
 
 func (s *chunkSender) readObject(ctx context.Context, entryIndex int, object *store.WholeObject) (err error) {
-	hasher := checksum.ObjectHasher{Size: object.Source.Size}
 	if checker, hasChecksums := s.stores.source.(store.ProviderChecker); hasChecksums {
+		hasher := checksum.ObjectHasher{Size: object.Source.Size}
 		var isChecked bool
 		object.Attributes, isChecked, err = checker.ReadObject(ctx, object.Source, object.Content, hasher.AddBlock)
 		s.isUnchecked[entryIndex].Store(err == nil && !isChecked)
+		if err == nil {
+			object.Checksum = hasher.ComputeDigest()
+		}
 	} else {
 		object.Attributes, err = s.stores.source.ReadRange(ctx, object.Source, 0, object.Content)
-		hasher.AddBlock(0, object.Content)
+		object.Checksum = checksum.HashObject(object.Content)
 	}
 	if err != nil {
 		return err
 	}
 	s.tracker.recordAttributes(entryIndex, object.Attributes)
 	object.Attributes.RestoreModTime(&object.Source)
-	object.Checksum = hasher.ComputeDigest()
 	return nil
 }
 
@@ -147,12 +162,15 @@ func (s *chunkSender) applyPackReply(destinationIndex int, entryIndexes []int, r
 			fmt.Errorf("acknowledged %d objects, expected %d", len(reply.GetVersions()), len(entryIndexes)),
 		)
 	}
+	versions := store.Version(bytes.Join(reply.GetVersions(), nil)) // They share one allocation.
 	for i, entryIndex := range entryIndexes {
+		version := versions[:len(reply.GetVersions()[i])]
+		versions = versions[len(version):]
 		if err := destination.decodeError(reply.GetObjectErrors()[uint32(i)]); err != nil {
 			s.tracker.recordError(entryIndex, 1<<destinationIndex, err)
 			continue
 		}
-		s.tracker.recordPublished(entryIndex, destinationIndex, store.Version(reply.GetVersions()[i]))
+		s.tracker.recordPublished(entryIndex, destinationIndex, version)
 		s.deliveredBytes[destinationIndex].Add(int64(s.tracker.entries[entryIndex].Size))
 	}
 	return nil

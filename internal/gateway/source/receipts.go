@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/gateway/compare"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
@@ -35,12 +36,14 @@ func newReceiptBuilder(config *Config, segmentIndex uint64, stage manifest.Stage
 	return b
 }
 
-// listReceipts returns the receipts of what a destination holds.
+var receiptBuffers = pipeline.NewSharedBufferPool[receipt.Receipt]()
+
+// listReceipts returns the receipts of what a destination holds. The caller may release them to receiptBuffers.
 func (b *receiptBuilder) listReceipts(destinationIndex int) []receipt.Receipt {
 	b.tracker.mutex.Lock()
 	defer b.tracker.mutex.Unlock()
 	_, isDirectory := storeurl.GetDirectory(b.config.Assignment.GetSpec().GetDestinations()[destinationIndex].GetUrl())
-	receipts := make([]receipt.Receipt, 0, len(b.tracker.entries))
+	receipts := receiptBuffers.TakeBuffer(len(b.tracker.entries))
 	for i := range b.tracker.entries {
 		entry := &b.tracker.entries[i]
 		r := receipt.Receipt{

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
 	"github.com/hopcopy/hopcopy/internal/job/history"
 	"github.com/hopcopy/hopcopy/internal/job/manifest"
@@ -29,18 +30,31 @@ type recorder struct {
 	intentNames []string
 }
 
-// listChanges returns the entries for which getOutcome returns an outcome. A range changes nothing.
-func listChanges(entries []manifest.Entry, getOutcome func(entryIndex, destinationIndex int) (history.Outcome, bool),
-	describeContent func(entryIndex int, changed *history.Entry),
-) (changes []history.Entry) {
+var (
+	changeBuffers  = pipeline.NewSharedBufferPool[history.Entry]()
+	outcomeBuffers = pipeline.NewSharedBufferPool[history.Outcome]()
+)
+
+// A changeList describes the changes of entries: those for which getOutcome returns an outcome. A range changes nothing.
+type changeList struct {
+	entries    []manifest.Entry
+	getOutcome func(entryIndex, destinationIndex int) (history.Outcome, bool)
+	// describeContent may be nil.
+	describeContent func(entryIndex int, changed *history.Entry)
+}
+
+// writeFiles is history.WriteEntries for the changes.
+func (l changeList) writeFiles(ctx context.Context, work store.Metadata, job *history.Job, writeTime time.Time,
+) (names []string, _ error) {
+	var changes []history.Entry
 	var outcomes []history.Outcome
-	for i := range entries {
+	for i := range l.entries {
+		entry := &l.entries[i]
 		start := len(outcomes)
-		for index := 0; index < len(entries[i].Decisions) && entries[i].Role != manifest.RoleRange; index++ {
-			if outcome, isChanged := getOutcome(i, index); isChanged {
+		for index := 0; index < len(entry.Decisions) && entry.Role != manifest.RoleRange; index++ {
+			if outcome, isChanged := l.getOutcome(i, index); isChanged {
 				if changes == nil {
-					changes = make([]history.Entry, 0, len(entries)-i)
-					outcomes = make([]history.Outcome, 0, len(entries)-i)
+					changes, outcomes = changeBuffers.TakeBuffer(len(l.entries)-i), outcomeBuffers.TakeBuffer(len(l.entries)-i)
 				}
 				outcome.DestinationIndex = index
 				outcomes = append(outcomes, outcome)
@@ -49,31 +63,37 @@ func listChanges(entries []manifest.Entry, getOutcome func(entryIndex, destinati
 		if len(outcomes) == start {
 			continue
 		}
-		changes = append(changes, history.Entry{Object: entries[i].Object, Outcomes: outcomes[start:]})
-		if describeContent != nil {
-			describeContent(i, &changes[len(changes)-1])
+		changes = append(changes, history.Entry{Object: entry.Object, Outcomes: outcomes[start:]})
+		if l.describeContent != nil {
+			l.describeContent(i, &changes[len(changes)-1])
 		}
 	}
-	return changes
+	if changes == nil {
+		return nil, nil
+	}
+	files := history.EncodeFiles(job, writeTime, changes)
+	changeBuffers.ReleaseBuffer(changes)
+	outcomeBuffers.ReleaseBuffer(outcomes)
+	return files.WriteFiles(ctx, work)
 }
 
 func (r *recorder) writeIntent(ctx context.Context) (err error) {
 	entries := r.tracker.entries
-	changes := listChanges(entries, func(entryIndex, index int) (history.Outcome, bool) {
+	changes := changeList{entries: entries, getOutcome: func(entryIndex, index int) (history.Outcome, bool) {
 		action := entries[entryIndex].Decisions[index].Action
 		if action == decision.Delete {
 			return history.Outcome{Change: history.UnconfirmedDeletion}, true
 		}
 		return history.Outcome{Change: history.UnconfirmedCopy}, decision.Publishing.Contains(action)
-	}, nil)
-	r.intentNames, err = history.WriteEntries(ctx, r.work, r.job, time.Now(), changes)
+	}}
+	r.intentNames, err = changes.writeFiles(ctx, r.work, r.job, time.Now())
 	return err
 }
 
 func (r *recorder) writeOutcomes(ctx context.Context) error {
 	r.receipts.verificationTime = time.Now()
-	changes := listChanges(r.tracker.entries, r.getOutcome, r.describeContent)
-	_, err := history.WriteEntries(ctx, r.work, r.job, r.receipts.verificationTime, changes)
+	changes := changeList{r.tracker.entries, r.getOutcome, r.describeContent}
+	_, err := changes.writeFiles(ctx, r.work, r.job, r.receipts.verificationTime)
 	return err
 }
 
@@ -96,7 +116,7 @@ func (r *recorder) replaceIntent(ctx context.Context) error {
 
 func (r *recorder) getOutcome(entryIndex, index int) (history.Outcome, bool) {
 	entry := &r.tracker.entries[entryIndex]
-	decided := entry.Decisions[index]
+	decided := &entry.Decisions[index]
 	switch {
 	case decision.Retiring.Contains(decided.Action):
 		change, isChanged := r.retired[index].deletions[entry.Key]
@@ -137,9 +157,9 @@ func recordEarlierDeletions(
 	job *history.Job,
 	entries []manifest.Entry,
 ) error {
-	changes := listChanges(entries, func(entryIndex, index int) (history.Outcome, bool) {
+	changes := changeList{entries: entries, getOutcome: func(entryIndex, index int) (history.Outcome, bool) {
 		return history.Outcome{Change: history.Deleted}, entries[entryIndex].Decisions[index].Reason == decision.DeletedCopy
-	}, nil)
-	_, err := history.WriteEntries(ctx, work, job, time.Now(), changes)
+	}}
+	_, err := changes.writeFiles(ctx, work, job, time.Now())
 	return err
 }

@@ -34,6 +34,7 @@ func (t *Transfer) recordResult(taskCtx context.Context) (*wire.TaskResult, erro
 		}
 		encoders.Go(func() {
 			receipts := t.receipts.listReceipts(index)
+			defer receiptBuffers.ReleaseBuffer(receipts)
 			result.Verified[index] = sumReceipts(receipts)
 			result.Counts[index] = receipt.CountReceipts(receipts).AddCounts(t.tracker.countFailures(index))
 			if len(receipts) > 0 {

@@ -69,6 +69,9 @@ func newTracker(entries []manifest.Entry, task *wire.SegmentTask, abortTransfer 
 		attributes: make([]atomic.Pointer[history.EncodedAttributes], len(entries)),
 	}
 	var planned []decision.Decision
+	if len(entries) > 0 {
+		planned = make([]decision.Decision, 0, len(entries)*len(entries[0].Decisions))
+	}
 	for index := range entries {
 		planned = append(planned, entries[index].Decisions...)
 	}

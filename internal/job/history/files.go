@@ -22,19 +22,37 @@ const (
 // WriteEntries durably adds entries, whose keys do not descend, to the record. It returns the names of the new files.
 func WriteEntries(ctx context.Context, work store.Metadata, job *Job, writeTime time.Time, entries []Entry,
 ) (names []string, _ error) {
+	return EncodeFiles(job, writeTime, entries).WriteFiles(ctx, work)
+}
+
+// EncodedFiles holds new files of the record, which share no memory with their entries.
+type EncodedFiles struct {
+	names    []string
+	contents [][]byte
+}
+
+// EncodeFiles is the first half of WriteEntries.
+func EncodeFiles(job *Job, writeTime time.Time, entries []Entry) (files EncodedFiles) {
 	for len(entries) > 0 {
 		count := 0
 		for size := 0; count < min(len(entries), recordfile.MaxRecords) && size < maxFileTextBytes; count++ {
 			size += entries[count].countTextBytes()
 		}
 		f := &file{job: job, time: writeTime, entries: entries[:count]}
-		name := f.generateName()
-		if err := work.WriteMetadata(ctx, name, f.encode()); err != nil {
+		files.names, files.contents = append(files.names, f.generateName()), append(files.contents, f.encode())
+		entries = entries[count:]
+	}
+	return files
+}
+
+// WriteFiles is the second half of WriteEntries.
+func (f EncodedFiles) WriteFiles(ctx context.Context, work store.Metadata) (names []string, _ error) {
+	for index, name := range f.names {
+		if err := work.WriteMetadata(ctx, name, f.contents[index]); err != nil {
 			return nil, fmt.Errorf("write the sender's record to the work store: %w", err)
 		}
-		names, entries = append(names, name), entries[count:]
 	}
-	return names, nil
+	return f.names, nil
 }
 
 // A storedFile is a file of one work store.

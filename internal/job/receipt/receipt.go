@@ -15,6 +15,7 @@ import (
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/checksum"
+	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/base/recordfile"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/job/decision"
@@ -248,16 +249,19 @@ func Encode(receipts []Receipt) []byte {
 }
 
 // Decode is the inverse of Encode. It returns recordfile.ErrCorrupt for invalid content, including unsorted keys.
-func Decode(content []byte) ([]Receipt, error) {
+func Decode(content []byte) ([]Receipt, error) { return DecodeWithPool(content, nil) }
+
+// DecodeWithPool is Decode that takes its result from buffers, which may be nil.
+func DecodeWithPool(content []byte, buffers pipeline.BufferPool[Receipt]) ([]Receipt, error) {
 	reader, receiptCount, err := fileFormat.Decode(content)
 	if err != nil {
 		return nil, err
 	}
-	receipts := make([]Receipt, receiptCount)
+	receipts := buffers.TakeBuffer(receiptCount)[:receiptCount]
 	previous := &Receipt{}
 	for i := range receipts {
 		receipt := &receipts[i]
-		receipt.Key = reader.ReadDelta(previous.Key)
+		*receipt = Receipt{Key: reader.ReadDelta(previous.Key)}
 		if receipt.Key <= previous.Key {
 			reader.Reject("key %q does not follow key %q", receipt.Key, previous.Key)
 		}

@@ -32,15 +32,19 @@ func IsBareDirectory(url string) bool {
 func NewRootCheck(url string) *store.RootCheck {
 	var mutex sync.Mutex
 	var accepted Identity
+	var acceptedContent string
 	return &store.RootCheck{Name: IdentityName, CheckContent: func(content []byte, isFound bool) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if isFound && acceptedContent != "" && string(content) == acceptedContent {
+			return nil
+		}
 		present, err := parseIdentityFile(url, content, isFound)
 		if err != nil {
 			return err
 		}
-		mutex.Lock()
-		defer mutex.Unlock()
 		if err = present.CheckAgainst(accepted, url); err == nil {
-			accepted = present
+			accepted, acceptedContent = present, string(content)
 		}
 		return err
 	}}
