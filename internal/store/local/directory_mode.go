@@ -18,16 +18,19 @@ const (
 )
 
 // openListedDirectory opens a directory, and returns the modes of the directories from the root to it.
-func (t *directoryTree) openListedDirectory(relativePath string) (int, store.DirectoryModes, error) {
-	var modes []byte
-	fd, err := t.traversePath(relativePath, false, func(_, fd int) error {
+// knownModes has those of the directories above knownPrefix, which is a prefix of relativePath.
+func (t *directoryTree) openListedDirectory(
+	knownPrefix, relativePath string, knownModes store.DirectoryModes,
+) (int, store.DirectoryModes, error) {
+	modes := []byte(knownModes)
+	fd, err := t.resumeTraversal(knownPrefix, relativePath, false, func(depth, fd int) error {
 		var status unix.Stat_t
 		err := unix.Fstat(fd, &status)
 		mode := fs.FileMode(status.Mode).Perm()
 		if t.IsSource {
 			mode = restrictMode(mode, newDescriptorACLReader(fd))
 		}
-		modes = append(modes, byte(mode&groupAndOtherBits))
+		modes = append(modes[:depth], byte(mode&groupAndOtherBits))
 		return err
 	})
 	return fd, store.DirectoryModes(modes), err
@@ -35,9 +38,11 @@ func (t *directoryTree) openListedDirectory(relativePath string) (int, store.Dir
 
 // createPublishedDirectory creates and opens a directory. Each directory on its path gets its element of modes
 // before anything is created inside it, so no object is ever reachable through a more permissive directory.
-func (s *Store) createPublishedDirectory(relativePath string, modes store.DirectoryModes) (int, error) {
-	var exposure exposureCheck
-	return s.traversePath(relativePath, true, func(depth, fd int) (err error) {
+// An earlier call with exposure has done that for the directories above knownPrefix, which is a prefix of relativePath.
+func (s *Store) createPublishedDirectory(
+	knownPrefix, relativePath string, modes store.DirectoryModes, exposure *exposureCheck,
+) (int, error) {
+	return s.resumeTraversal(knownPrefix, relativePath, true, func(depth, fd int) (err error) {
 		switch {
 		case depth >= len(modes):
 			return nil
@@ -46,7 +51,7 @@ func (s *Store) createPublishedDirectory(relativePath string, modes store.Direct
 		default:
 			err = setDirectoryMode(fd, modes[depth])
 		}
-		return cmp.Or(err, exposure.checkDirectory(fd, modes[depth]))
+		return cmp.Or(err, exposure.checkDirectory(depth, fd, modes[depth]))
 	})
 }
 

@@ -85,12 +85,15 @@ func readCommonACLBits(readACL aclReader) (common fs.FileMode, hasACL bool) {
 
 // An exposureCheck follows a path of published directories from the root.
 type exposureCheck struct {
-	// isClosed means that an earlier directory admits only its owner.
-	isClosed bool
+	// isClosed means that the directory at closedDepth admits only its owner.
+	isClosed    bool
+	closedDepth int
 }
 
-// checkDirectory fails if the next directory, fd, has kept a permission that sourceMode lacks.
-func (c *exposureCheck) checkDirectory(fd int, sourceMode byte) error {
+// checkDirectory fails if fd has kept a permission that sourceMode lacks. Its ancestors must be the last directories
+// that were checked at each lower depth.
+func (c *exposureCheck) checkDirectory(depth, fd int, sourceMode byte) error {
+	c.isClosed = c.isClosed && c.closedDepth < depth
 	var status unix.Stat_t
 	if err := unix.Fstat(fd, &status); err != nil || c.isClosed {
 		return err
@@ -100,7 +103,7 @@ func (c *exposureCheck) checkDirectory(fd int, sourceMode byte) error {
 		return fmt.Errorf("a directory keeps the mode %04o, expected group and other bits %02o: %w",
 			mode, sourceMode, errExposed)
 	}
-	c.isClosed = mode&searchBits == 0
+	c.isClosed, c.closedDepth = mode&searchBits == 0, depth
 	return nil
 }
 

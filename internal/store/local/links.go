@@ -30,7 +30,7 @@ func (t *directoryTree) adaptOpenFlags(flags int) int {
 // openWithoutCycle is openDirectory that fails if a followed link leads back to one of its ancestors.
 func (t *directoryTree) openWithoutCycle(relativePath string) (int, error) {
 	if !t.FollowsLinks {
-		return t.openDirectory(relativePath, false)
+		return t.resumeTraversal(relativePath, relativePath, false, func(int, int) error { return nil })
 	}
 	var ancestors []unix.Stat_t
 	var status unix.Stat_t

@@ -139,6 +139,15 @@ func (g *mountGuard) getRootMountID() uint64 {
 	return g.rootMountID.Load()
 }
 
+// isOnRootMount reports whether fd is on the mount on which the root was last found.
+func (g *mountGuard) isOnRootMount(fd int) bool {
+	if g == nil {
+		return true
+	}
+	mountID, err := readMountID(fd, "")
+	return err == nil && mountID == g.rootMountID.Load()
+}
+
 // checkRootPath returns the current mount ID of the root, which need not exist, if it is on the expected mount.
 func (g *mountGuard) checkRootPath() (mountID uint64, _ error) {
 	if g == nil {
@@ -205,6 +214,16 @@ func (g *mountGuard) hasSubmount(relativePath string) bool {
 	}
 	_, isFound := g.submounts.Load(relativePath)
 	return isFound
+}
+
+// crossesSubmount is hasSubmount for each directory of prefix.
+func (g *mountGuard) crossesSubmount(prefix string) bool {
+	for ; g != nil && prefix != ""; prefix, _ = splitKey(prefix) {
+		if g.hasSubmount(strings.TrimSuffix(prefix, "/")) {
+			return true
+		}
+	}
+	return false
 }
 
 // listChildMounts returns a copy of the element of childMounts for prefix.

@@ -1,6 +1,10 @@
 package local
 
-import "golang.org/x/sys/unix"
+import (
+	"errors"
+
+	"golang.org/x/sys/unix"
+)
 
 // noAccessTimeFlag keeps a read from writing the inode. Only the file's owner may use it.
 const noAccessTimeFlag = unix.O_NOATIME
@@ -21,11 +25,27 @@ func readMountID(fd int, relativePath string) (uint64, error) {
 
 // openWithoutSymlinks opens a file for reading, and fails if any component of relativePath is a symbolic link.
 func (t *directoryTree) openWithoutSymlinks(relativePath string) (int, error) {
+	how := unix.OpenHow{Flags: unix.O_RDONLY | fileFlags, Resolve: unix.RESOLVE_NO_SYMLINKS}
+	rootMountID := t.mounts.getRootMountID()
+	hasLinkOrMount := false
+	if t.RootCheck == nil && !t.needsRootDescriptor.Load() {
+		// A file on the root's mount shows that the root is still on it.
+		fd, err := unix.Openat2(unix.AT_FDCWD, t.root+"/"+relativePath, &how)
+		if err == nil && t.mounts.isOnRootMount(fd) {
+			return fd, nil
+		} else if err == nil {
+			unix.Close(fd)
+		}
+		hasLinkOrMount = err == nil || errors.Is(err, unix.ELOOP)
+	}
 	rootFD, err := t.openBase(pathOnlyFlag)
 	if err != nil {
 		return -1, err
 	}
 	defer unix.Close(rootFD)
-	return unix.Openat2(rootFD, t.rootPrefix+relativePath,
-		&unix.OpenHow{Flags: unix.O_RDONLY | fileFlags, Resolve: unix.RESOLVE_NO_SYMLINKS})
+	fd, err := unix.Openat2(rootFD, t.rootPrefix+relativePath, &how)
+	if err == nil && hasLinkOrMount && rootMountID == t.mounts.getRootMountID() {
+		t.needsRootDescriptor.Store(true)
+	}
+	return fd, err
 }

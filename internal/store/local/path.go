@@ -4,13 +4,16 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/hopcopy/hopcopy/internal/base/varfield"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
@@ -51,6 +54,8 @@ type directoryTree struct {
 	nameCollisions *nameCollisionChecker
 	// mounts is nil unless PinMount was called.
 	mounts *mountGuard
+	// needsRootDescriptor means that an open by absolute path has met a symbolic link in the root, or a mount below it.
+	needsRootDescriptor atomic.Bool
 	// runLimitBytes bounds the memory in which one directory's names are sorted.
 	runLimitBytes int
 
@@ -106,17 +111,27 @@ func (t *directoryTree) openDirectory(relativePath string, create bool) (int, er
 
 // traversePath is openDirectory that calls visit with each directory, starting with the root at depth 0.
 func (t *directoryTree) traversePath(relativePath string, create bool, visit func(depth, fd int) error) (int, error) {
-	fd, err := t.openBase(0)
-	if err == nil {
-		fd, err = t.descendWithoutLinks(fd, t.rootPrefix)
+	return t.resumeTraversal("", relativePath, create, visit)
+}
+
+// resumeTraversal is traversePath that may start at parentPath, a prefix of relativePath that is empty or ends in "/".
+// It visits that directory again, because another writer may have just replaced it.
+func (t *directoryTree) resumeTraversal(
+	parentPath, relativePath string, create bool, visit func(depth, fd int) error,
+) (_ int, err error) {
+	fd, isOpen := t.openInOneLookup(parentPath)
+	if !isOpen {
+		parentPath = ""
+		if fd, err = t.openBase(0); err == nil {
+			fd, err = t.descendWithoutLinks(fd, t.rootPrefix)
+		}
+		if err != nil {
+			return -1, fmt.Errorf("%w %q: %w", errRoot, t.root, err)
+		}
 	}
-	if err != nil {
-		return -1, fmt.Errorf("%w %q: %w", errRoot, t.root, err)
-	}
-	depth := 0
-	parentPath := ""
+	depth := strings.Count(parentPath, "/")
 	visitErr := visit(depth, fd)
-	for name := range strings.SplitSeq(relativePath, "/") {
+	for name := range strings.SplitSeq(relativePath[len(parentPath):], "/") {
 		if name == "" || visitErr != nil {
 			continue
 		}
@@ -135,6 +150,19 @@ func (t *directoryTree) traversePath(relativePath string, create bool, visit fun
 		return -1, wrapPathError("open directory", t.resolvePath(relativePath), visitErr)
 	}
 	return fd, nil
+}
+
+// openInOneLookup opens the subdirectory at prefix, unless it fails or one of its components needs openChild's checks.
+func (t *directoryTree) openInOneLookup(prefix string) (fd int, isOpen bool) {
+	if !strings.HasSuffix(prefix, "/") || t.nameCollisions.foldsNames.Load() || t.mounts.crossesSubmount(prefix) {
+		return -1, false
+	}
+	fd, err := t.openWithoutSymlinks(prefix + ".")
+	if err == nil && !t.mounts.isOnRootMount(fd) {
+		unix.Close(fd)
+		return -1, false
+	}
+	return fd, err == nil
 }
 
 func (t *directoryTree) openChild(parentFD int, parentPath, name string, create bool) (int, error) {
@@ -240,8 +268,10 @@ type parentCache struct {
 	readsModes bool
 	isOpen     bool
 	prefix     string
-	modes      store.DirectoryModes
-	fd         int
+	// modes are those that openParent has read, or that createParent has applied.
+	modes    store.DirectoryModes
+	exposure exposureCheck
+	fd       int
 	// privacy is the cache of readDeniedBits.
 	privacy *linkPrivacy
 }
@@ -250,11 +280,13 @@ type parentCache struct {
 func (c *parentCache) openParent(key string) (fd int, name string, err error) {
 	prefix, name := splitKey(key)
 	if !c.isOpen || c.prefix != prefix {
+		sharedPrefix := c.findSharedPrefix(prefix, len(c.modes))
 		c.close()
 		if c.readsModes {
-			c.fd, c.modes, err = c.store.openListedDirectory(prefix)
+			c.fd, c.modes, err = c.store.openListedDirectory(sharedPrefix, prefix, c.modes)
 		} else {
 			c.fd, err = c.store.openDirectory(prefix, false)
+			c.modes = ""
 		}
 		c.prefix = prefix
 		c.isOpen = err == nil
@@ -266,12 +298,32 @@ func (c *parentCache) openParent(key string) (fd int, name string, err error) {
 func (c *parentCache) createParent(source store.Object) (fd int, name string, err error) {
 	prefix, name := splitKey(source.Key)
 	if !c.isOpen || c.prefix != prefix {
+		modeCount := math.MaxInt
+		if c.modes != source.ParentModes {
+			modeCount = varfield.CountSharedBytes(string(c.modes), string(source.ParentModes))
+		}
+		sharedPrefix := c.findSharedPrefix(prefix, modeCount)
 		c.close()
-		c.fd, err = c.store.createPublishedDirectory(prefix, source.ParentModes)
+		c.fd, err = c.store.createPublishedDirectory(sharedPrefix, prefix, source.ParentModes, &c.exposure)
+		c.modes = source.ParentModes
 		c.prefix = prefix
 		c.isOpen = err == nil
 	}
 	return c.fd, name, err
+}
+
+// findSharedPrefix returns the deepest directory of prefix that the last traversal has visited, and that is below at most
+// maxDepth others.
+func (c *parentCache) findSharedPrefix(prefix string, maxDepth int) string {
+	if !c.isOpen {
+		return ""
+	}
+	shared := prefix[:varfield.CountSharedBytes(c.prefix, prefix)]
+	shared = shared[:strings.LastIndexByte(shared, '/')+1]
+	for depth := strings.Count(shared, "/"); depth > maxDepth; depth-- {
+		shared, _ = splitKey(shared)
+	}
+	return shared
 }
 
 func (c *parentCache) close() {

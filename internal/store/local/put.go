@@ -317,7 +317,7 @@ func (w *Writer) publishDirectory(source store.Object) error {
 	if err := w.CheckFence(); err != nil {
 		return err
 	}
-	fd, err := w.store.createPublishedDirectory(source.Key, source.ParentModes)
+	fd, err := w.store.createPublishedDirectory("", source.Key, source.ParentModes, &exposureCheck{})
 	if err != nil {
 		return err
 	}
