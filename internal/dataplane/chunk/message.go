@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
+
+	"github.com/hopcopy/hopcopy/internal/base/buffer"
 )
 
 // emptyReplyID is implied by a reply that is only a tag, such as the acknowledgement of a part.
@@ -58,7 +60,9 @@ func (k *Key) openMessage(context binding, sealed []byte, message proto.Message)
 		return ID{}, err
 	}
 	id := readID(sealed)
-	plaintext, err := appendPlaintext(k.deriveCipher(context, id), nil, sealed[:prefixSize], sealed[prefixSize:])
+	memory := buffer.Get(len(sealed))
+	defer memory.Release() // Unmarshal copies each field.
+	plaintext, err := appendPlaintext(k.deriveCipher(context, id), memory.Bytes()[:0], sealed[:prefixSize], sealed[prefixSize:])
 	if err != nil {
 		return ID{}, err
 	}

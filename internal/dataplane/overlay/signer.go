@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/hopcopy/hopcopy/internal/base/buffer"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
@@ -33,7 +34,9 @@ func (s signer) computeTag(message *wire.OverlayMessage) uint64 {
 	}
 	signed := &wire.OverlayMessage{Sender: message.GetSender(), Target: message.GetTarget(), Body: message.GetBody()}
 	// A message that cannot be encoded cannot be sent or received either.
-	data, _ := proto.MarshalOptions{Deterministic: true}.Marshal(signed)
+	memory := buffer.Get(proto.Size(signed))
+	defer memory.Release()
+	data, _ := proto.MarshalOptions{Deterministic: true}.MarshalAppend(memory.Bytes()[:0], signed)
 	return binary.LittleEndian.Uint64(computeHMAC(s.key, data))
 }
 
