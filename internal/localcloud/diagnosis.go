@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
@@ -23,13 +24,16 @@ const (
 	tooManyFilesText = "too many open files"
 )
 
-// exitCausePattern matches the last message of a process: its own error, a panic or a fatal runtime error.
-var exitCausePattern = regexp.MustCompile(`(?m)^(?:hopcopy|panic|fatal error): (.{1,500})`)
+// getExitCausePattern matches the last message of a process: its own error, a panic or a fatal runtime error.
+// Its compilation takes milliseconds, which most processes need not spend.
+var getExitCausePattern = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`(?m)^(?:hopcopy|panic|fatal error): (.{1,500})`)
+})
 
 // describeExits returns why the nodes have exited, one cause for each node that logged one.
 func (c Cluster) describeExits(logOffsets map[string]int64) (causes []string) {
 	for _, id := range slices.Sorted(maps.Keys(logOffsets)) {
-		if matches := exitCausePattern.FindAllStringSubmatch(c.readLog(id, logOffsets[id]), -1); matches != nil {
+		if matches := getExitCausePattern().FindAllStringSubmatch(c.readLog(id, logOffsets[id]), -1); matches != nil {
 			causes = append(causes, id+": "+matches[len(matches)-1][1])
 		}
 	}

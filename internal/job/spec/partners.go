@@ -6,16 +6,20 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 )
 
-// partnerPattern keeps a name distinct from the region and the URL of a destination.
-var partnerPattern = regexp.MustCompile(`^[\pL\pN][\pL\pM\pN_-]{0,62}$`)
+// getPartnerPattern returns a pattern that keeps a name distinct from the region and the URL of a destination.
+// Its compilation takes milliseconds, which most processes need not spend.
+var getPartnerPattern = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`^[\pL\pN][\pL\pM\pN_-]{0,62}$`)
+})
 
 // ValidatePartner checks the name of a partner, and that it is none of otherNames in any letter case.
 func ValidatePartner(name string, otherNames []string) error {
-	if isIndex := strings.Trim(name, "0123456789") == ""; isIndex || !partnerPattern.MatchString(name) {
+	if isIndex := strings.Trim(name, "0123456789") == ""; isIndex || !getPartnerPattern().MatchString(name) {
 		return fmt.Errorf("partner name is %.80q, expected up to 63 letters, digits, _ and -, and not a number", name)
 	}
 	if slices.ContainsFunc(otherNames, func(other string) bool { return strings.EqualFold(name, other) }) {
