@@ -24,7 +24,8 @@ const (
 // computeWriterMark hashes the path of key, so that a copy or a rename that keeps extended attributes has no valid mark.
 // It ignores the part of jobID from the first ".", which distinguishes the scopes of one job.
 func (s *Store) computeWriterMark(key, jobID string, content checksum.Digest) []byte {
-	pathHash := checksum.HashObject([]byte(s.resolvePath(key)))
+	// This is resolvePath for a valid key, without its slow pass over each byte.
+	pathHash := checksum.HashObject(append(append([]byte(strings.TrimSuffix(s.root, "/")), '/'), key...))
 	contentHash := checksum.HashObject(append([]byte(trimJobScope(jobID)), content[:]...))
 	return slices.Concat([]byte{contentMarkVersion}, pathHash[:pathHashBytes], contentHash[:contentHashBytes])
 }
