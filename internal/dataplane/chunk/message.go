@@ -62,7 +62,8 @@ func (k *Key) openMessage(context binding, sealed []byte, message proto.Message)
 	id := readID(sealed)
 	memory := buffer.Get(len(sealed))
 	defer memory.Release() // Unmarshal copies each field.
-	plaintext, err := appendPlaintext(k.deriveCipher(context, id), memory.Bytes()[:0], sealed[:prefixSize], sealed[prefixSize:])
+	plaintext, err := appendPlaintext(k.deriveCipher(context, id), memory.Bytes()[:0],
+		sealed[:prefixSize], sealed[prefixSize:])
 	if err != nil {
 		return ID{}, err
 	}

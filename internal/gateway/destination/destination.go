@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -237,12 +238,14 @@ func (d *Destination) putObjects(
 	ctx context.Context, writer store.Writer, pass *wire.Pass, objects []store.WholeObject, reply *wire.DestinationReply,
 ) error {
 	results := make([]store.PutResult, len(objects))
-	admitted := make([]store.WholeObject, 0, len(objects))
+	admitted := objects[:0:0]
 	for i := range objects {
 		if err := d.checkSentinelAfterLoss(objects[i].Source.Key); err != nil {
 			return err
 		}
 		switch results[i].Err = d.checkPublication(ctx, pass, objects[i].Source.Key); {
+		case results[i].Err == nil && len(admitted) == i:
+			admitted = objects[: i+1 : i+1] // Only an object that follows a rejected one makes append copy them.
 		case results[i].Err == nil:
 			admitted = append(admitted, objects[i])
 		case !errors.Is(results[i].Err, errSentinelKept):
@@ -264,11 +267,17 @@ func (d *Destination) putObjects(
 func encodeResults(results []store.PutResult, reply *wire.DestinationReply) error {
 	reply.Versions = make([][]byte, len(results))
 	reply.ObjectErrors = map[uint32]*wire.DestinationError{}
+	versionBytes := 0
+	for index := range results {
+		versionBytes += len(results[index].Version)
+	}
+	versions := make([]byte, 0, versionBytes)
 	for index, result := range results {
 		if errors.Is(result.Err, store.ErrFenced) {
 			return result.Err
 		}
-		reply.Versions[index] = []byte(result.Version)
+		versions = append(versions[len(versions):], result.Version...)
+		reply.Versions[index] = slices.Clip(versions)
 		if result.Err != nil {
 			reply.ObjectErrors[uint32(index)] = outcome.EncodeError(result.Err)
 		}
