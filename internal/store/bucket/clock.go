@@ -50,10 +50,28 @@ type serverClock struct {
 	offsetNanos atomic.Int64
 	// uncachedOffsetNanos ignores the responses of a cache, whose Date may be of any age.
 	uncachedOffsetNanos atomic.Int64
+	// lastDate spares all but the first response of a second the parsing.
+	lastDate atomic.Pointer[parsedDate]
+}
+
+type parsedDate struct {
+	text string
+	time time.Time
+	err  error
+}
+
+func (c *serverClock) parseDate(text string) (time.Time, error) {
+	date := c.lastDate.Load()
+	if date == nil || date.text != text {
+		date = &parsedDate{text: text}
+		date.time, date.err = http.ParseTime(text)
+		c.lastDate.Store(date)
+	}
+	return date.time, date.err
 }
 
 func (c *serverClock) recordResponse(header http.Header) {
-	if date, err := http.ParseTime(header.Get("Date")); err == nil {
+	if date, err := c.parseDate(header.Get("Date")); err == nil {
 		offset := int64(time.Until(date))
 		c.offsetNanos.Store(offset)
 		if header.Get("Age") == "" {

@@ -2,9 +2,11 @@ package bucket
 
 import (
 	"context"
+	"encoding/hex"
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -16,7 +18,10 @@ import (
 // the receipt, or after a lifecycle rule has archived both.
 const ProvenanceName = "hopcopysource"
 
-const jobSuffixSeparator = "."
+const (
+	jobSuffixSeparator = "."
+	typicalHashedBytes = 512
+)
 
 // ProvenanceReader is implemented by a Client whose objects have provenance.
 type ProvenanceReader interface {
@@ -25,13 +30,22 @@ type ProvenanceReader interface {
 }
 
 func hashSourceVersion(source store.Object) checksum.Digest {
-	return checksum.HashObject(fmt.Appendf(nil, "%x %x %d", source.Key, source.Version.TrimOrigin(), int64(source.Size)))
+	text := appendHexFields(make([]byte, 0, typicalHashedBytes), source.Key, string(source.Version.TrimOrigin()))
+	return checksum.HashObject(strconv.AppendInt(text, int64(source.Size), 10))
+}
+
+// appendHexFields appends each field in hexadecimal, followed by a space. Package fmt would allocate for each.
+func appendHexFields(text []byte, fields ...string) []byte {
+	for _, field := range fields {
+		text = append(hex.AppendEncode(text, []byte(field)), ' ')
+	}
+	return text
 }
 
 // formatProvenancePrefix returns the part of a provenance that does not depend on the destination.
 func formatProvenancePrefix(source store.Object) string {
 	digest := hashSourceVersion(source)
-	return fmt.Sprintf("2-%x", digest[:12])
+	return "2-" + hex.EncodeToString(digest[:12])
 }
 
 // formatProvenance ends in a hash of r.location, because another program may copy an object with its metadata.
@@ -48,8 +62,9 @@ func (r *root) formatProvenance(source store.Object) string {
 // attributesHash is the result of hashAttributes.
 func (r *root) formatJobSuffix(jobID, key string, content checksum.Digest, attributesHash uint64) string {
 	jobID, _, _ = strings.Cut(jobID, ".")
-	digest := checksum.HashObject(fmt.Appendf(nil, "%x %x %x %x %x", r.location, key, jobID, content[:], attributesHash))
-	return fmt.Sprintf("%s%s%[1]s%[3]x", jobSuffixSeparator, jobID, digest[:8])
+	text := appendHexFields(make([]byte, 0, typicalHashedBytes), r.location, key, jobID, string(content[:]))
+	digest := checksum.HashObject(strconv.AppendUint(text, attributesHash, 16))
+	return jobSuffixSeparator + jobID + jobSuffixSeparator + hex.EncodeToString(digest[:8])
 }
 
 // hashAttributes returns the hash that a read gives to the copy of source with attributes, or zero if that is no part of
