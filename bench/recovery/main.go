@@ -27,6 +27,7 @@ func main() {
 		"control":      measureControlResponses,
 		"tight-cap":    runWithTightCap,
 		"cut-link":     runWithCutLink,
+		"large-fleet":  measureLargeFleet,
 	}, "resend")
 }
 

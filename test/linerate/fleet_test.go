@@ -143,13 +143,22 @@ func (r *fleetRun) createBuckets() {
 		r.buckets.AddBucket(name, "aws:"+name, true)
 	}
 	r.buckets.AddBucket("work", "", true)
-	pool := make([]byte, 2*r.objectBytes+2*r.totalRate.BytesIn(r.duration)/r.objectBytes)
+	r.totalBytes = putRandomObjects(r.buckets, r.random, r.totalRate.BytesIn(r.duration), r.objectBytes)
+}
+
+// putRandomObjects fills the source bucket with at least minBytes, in objects of half to 1.5 times meanBytes. It returns
+// their total size.
+func putRandomObjects(
+	buckets *membucket.Service, random *rand.Rand, minBytes, meanBytes units.Bytes,
+) (totalBytes units.Bytes) {
+	pool := make([]byte, 2*meanBytes+2*minBytes/meanBytes)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(pool) // It never fails.
-	for index := 0; r.totalBytes < r.totalRate.BytesIn(r.duration); index++ {
-		size := int(r.objectBytes/2) + r.random.IntN(int(r.objectBytes))
-		r.buckets.GetBucket("source").PutObject(fmt.Sprintf("%s%08d", keyPrefix, index), pool[index:][:size], nil)
-		r.totalBytes += units.Bytes(size)
+	for index := 0; totalBytes < minBytes; index++ {
+		size := int(meanBytes/2) + random.IntN(int(meanBytes))
+		buckets.GetBucket("source").PutObject(fmt.Sprintf("%s%08d", keyPrefix, index), pool[index:][:size], nil)
+		totalBytes += units.Bytes(size)
 	}
+	return totalBytes
 }
 
 func (r *fleetRun) delayRequest(ctx context.Context, request *membucket.Request, apply func() error) error {
