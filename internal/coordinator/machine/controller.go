@@ -101,6 +101,11 @@ func (c *controller) refreshEstimates(remainingTime time.Duration) {
 	}
 	j.timers = policy.DeriveTimers(scales)
 	c.estimates = estimator.BuildEstimates(c.estimator, j.cluster.clock.Now(), j.timers.FleetChangeDelay)
+	for _, region := range j.fleet.ListSilentRegions() {
+		if !j.getSpec().IsEndpointRegion(region) {
+			c.estimates.AddRegionOutage(region)
+		}
+	}
 	c.isStale = true
 }
 

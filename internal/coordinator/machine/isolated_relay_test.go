@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
@@ -40,6 +41,48 @@ func TestNewLeaderRentsOnlyAProbeInAnIsolatedRelayRegion(t *testing.T) {
 			clear(s.Network.LinkFactors)
 			s.Timeout = 15 * slowBoot
 			s.RunUntil(func() bool { return s.Network.IsCarrying(profile.LinkKey{Src: "source", Dst: relay}) })
+		})
+	}
+}
+
+func TestOnlyALooseCapRentsADetourAsSoonAsARelayRegionIsSilent(t *testing.T) {
+	const relay, detour = "cheap", "spare"
+	for name, test := range map[string]struct {
+		capFactor float64
+		hasDetour bool
+	}{"loose": {looseCap, true}, "binding": {1.15, false}} {
+		t.Run(name, func(t *testing.T) {
+			s := newCloudScenario(t, test.capFactor, func(region *profile.Region) {
+				if region.Name != "source" {
+					region.MaxVMs = 12
+				}
+			})
+			s.Profile = profiletest.EditLinks(s.Profile, func(link *profile.Link) {
+				switch {
+				case link.Src == detour || link.Src == "source" && link.Dst == detour:
+					link.RatePerVM, link.Price = 3, 0.07
+				case link.Src == "source" && link.Dst == "fast":
+					link.RatePerVM = 7
+				case link.Src == "source" && link.Dst != relay:
+					link.RatePerVM = 0.1
+				}
+			})
+			s.ElectLeader()
+			s.startSteadyJob()
+			require.Greater(t, len(s.Provider.ListRunning(relay)), 1)
+			require.Empty(t, s.Provider.ListRunning(detour))
+			for _, region := range append([]profile.Region{{Name: profile.ControlRegion}}, s.Profile.Regions...) {
+				s.Network.LinkFactors[profile.LinkKey{Src: relay, Dst: region.Name}] = 0
+			}
+			s.RunFor(10 * time.Second)
+			assert.Equal(t, test.hasDetour, len(s.Provider.ListRunning(detour)) > 0)
+
+			// The region returns before its gateways are given up, and the job keeps them.
+			clear(s.Network.LinkFactors)
+			s.RunFor(6 * time.Minute)
+			assert.True(t, s.Network.IsCarrying(profile.LinkKey{Src: "source", Dst: relay}))
+			assert.Empty(t, s.Provider.ListRunning(detour))
+			assert.Zero(t, s.CountEvents("gateway_lost")+s.CountEvents("region_isolated"))
 		})
 	}
 }

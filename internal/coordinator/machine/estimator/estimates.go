@@ -252,6 +252,17 @@ func (s *Estimates) addOutages(e *Estimator, now time.Time, minAge time.Duration
 	return c
 }
 
+// AddRegionOutage cuts the links to region in the present capacities, so that a detour can boot before the job leaves
+// that region.
+func (s *Estimates) AddRegionOutage(region string) {
+	for _, described := range s.network.Links {
+		if described.Dst == region {
+			s.Present.Links[described.LinkKey] = 0
+		}
+	}
+	s.Present.OutageCount++
+}
+
 // isIsolatedRelay reports whether several links of a relay region are cut, and none of the others is known to work.
 func (e *Estimator) isIsolatedRelay(region string) bool {
 	touchesRegion := func(key profile.LinkKey) bool { return key.Src == region || key.Dst == region }

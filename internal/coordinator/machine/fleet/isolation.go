@@ -78,3 +78,14 @@ func (r *Regions) recordReport(region string) {
 	health := r.getHealth(region)
 	health.hasBooted, health.isIsolated = true, false
 }
+
+// ListSilentRegions returns the regions that have several suspected gateways and no other peer.
+func (f *Fleet) ListSilentRegions() (regions []string) {
+	peerCounts := f.CountByRegion((*Gateway).IsPeer)
+	for region, count := range f.CountByRegion(func(g *Gateway) bool { return g.state == Suspected }) {
+		if count >= minIsolatedCount && count == peerCounts[region] {
+			regions = append(regions, region)
+		}
+	}
+	return regions
+}
