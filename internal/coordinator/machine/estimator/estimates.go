@@ -137,14 +137,34 @@ func (s *Estimates) ApplyScale() *Estimates {
 func (s *Estimates) RaiseLowerBounds() *Estimates {
 	raised := *s
 	for _, capacities := range []*Capacities{&raised.Present, &raised.Persistent, &raised.FaultFree} {
-		capacities.Links = maps.Clone(capacities.Links)
-		for _, key := range s.lowerBoundLinks {
-			if capacities.Links[key] == s.FaultFree.Links[key] {
-				capacities.Links[key] *= lowerBoundLoad
-			}
-		}
+		capacities.Links = s.raiseLinks(capacities.Links)
 	}
 	return &raised
+}
+
+// RaisePresentLowerBounds is RaiseLowerBounds for the routes alone, so that no VM is rented or released for a test.
+func (s *Estimates) RaisePresentLowerBounds() *Estimates {
+	raised := *s
+	raised.Present.Links = s.raiseLinks(s.Present.Links)
+	return &raised
+}
+
+// raiseLinks returns a copy of links. It changes none that has an outage, or that is already raised.
+func (s *Estimates) raiseLinks(links map[profile.LinkKey]units.Gbps) map[profile.LinkKey]units.Gbps {
+	raised := maps.Clone(links)
+	for _, key := range s.lowerBoundLinks {
+		if links[key] == s.FaultFree.Links[key] {
+			raised[key] *= lowerBoundLoad
+		}
+	}
+	return raised
+}
+
+// HasFoundLimit reports whether a link whose estimate was a lower bound in earlier has since been the limit.
+func (s *Estimates) HasFoundLimit(earlier *Estimates) bool {
+	return slices.ContainsFunc(earlier.lowerBoundLinks, func(key profile.LinkKey) bool {
+		return !slices.Contains(s.lowerBoundLinks, key)
+	})
 }
 
 // IsBelowProfile reports whether a lasting estimate has under share of the profile's rate, or an endpoint limits the job.

@@ -143,8 +143,8 @@ func (p *Planner) RequestIfDue(now Snapshot, describeJob func() Job) *Request {
 func (p *Planner) issueRequest(kind scope, now Snapshot, job Job) *Request {
 	p.pending = &Request{
 		JobID: p.jobID, scope: kind, now: now.Now, cause: p.cause, job: job,
-		vms: now.VMs, estimates: now.Estimates, timers: now.Timers, target: p.target, plan: p.plan,
-		outlook: p.outlook,
+		vms: now.VMs, estimates: now.Estimates.RaisePresentLowerBounds(), timers: now.Timers, target: p.target,
+		plan: p.plan, outlook: p.outlook,
 	}
 	p.cause = ""
 	p.lastRates = now
@@ -193,7 +193,7 @@ const tailDuration = 1500 * time.Millisecond
 
 func (p *Planner) areRatesDue(now Snapshot) bool {
 	last := p.lastRates
-	if p.cause != "" || !maps.Equal(last.VMs.Working, now.VMs.Working) {
+	if p.cause != "" || !maps.Equal(last.VMs.Working, now.VMs.Working) || now.Estimates.HasFoundLimit(last.Estimates) {
 		return true
 	}
 	period := now.Timers.RatePeriod
