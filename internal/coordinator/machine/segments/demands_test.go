@@ -71,31 +71,8 @@ func TestGatewayWorksOnEachLargeDemandAndOnASampleOfTheSmallOnes(t *testing.T) {
 	require.Greater(t, len(masks), sharedTasksPerGateway*3/4)
 }
 
-func TestGatewayKeepsSeveralTasksForEachOfTwoLargeDemands(t *testing.T) {
-	q := NewQueue()
-	addMaskSegments(q, 0b11, 3000)
-	addMaskSegments(q, 0b10, 2000)
-	var tasks []*wire.Task
-	countsByMask := map[uint32]int{}
-	for {
-		index, isIdle, _ := q.Ready.FindLaggingSegment(AllSentinels, tasks)
-		if !isIdle {
-			break
-		}
-		segmentTask, _ := q.AssignSegment(index, AllDestinations)
-		tasks = append(tasks, &wire.Task{Kind: &wire.Task_Segment{Segment: segmentTask}})
-		countsByMask[segmentTask.DemandMask]++
-	}
-	require.Equal(t, map[uint32]int{0b11: 5, 0b10: 5}, countsByMask)
-}
-
-func TestGatewayKeepsTwoBackgroundTasksForEachOfManyEqualDemands(t *testing.T) {
-	q := NewQueue()
-	expected := map[uint32]int{}
-	for index := range 6 {
-		addMaskSegments(q, 1<<index, 100)
-		expected[1<<index] = 2
-	}
+// requireBackgroundTasks checks the background tasks of each demand mask that one gateway gets from q.
+func requireBackgroundTasks(t *testing.T, q *Queue, expected map[uint32]int) {
 	var tasks []*wire.Task
 	countsByMask := map[uint32]int{}
 	for {
@@ -112,4 +89,21 @@ func TestGatewayKeepsTwoBackgroundTasksForEachOfManyEqualDemands(t *testing.T) {
 	_, isIdle, isFound := q.Ready.FindLaggingSegment(AllSentinels, tasks)
 	require.True(t, isFound, "a gateway that asks for more gets a segment")
 	require.False(t, isIdle)
+}
+
+func TestGatewayKeepsSeveralTasksForEachOfTwoLargeDemands(t *testing.T) {
+	q := NewQueue()
+	addMaskSegments(q, 0b11, 3000)
+	addMaskSegments(q, 0b10, 2000)
+	requireBackgroundTasks(t, q, map[uint32]int{0b11: 5, 0b10: 5})
+}
+
+func TestGatewayKeepsTwoBackgroundTasksForEachOfManyEqualDemands(t *testing.T) {
+	q := NewQueue()
+	expected := map[uint32]int{}
+	for index := range 6 {
+		addMaskSegments(q, 1<<index, 100)
+		expected[1<<index] = 2
+	}
+	requireBackgroundTasks(t, q, expected)
 }

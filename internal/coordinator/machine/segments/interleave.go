@@ -20,6 +20,7 @@ const (
 	minorTasksPerGateway = 2
 	// A task stays open until its last chunk is confirmed, so the routes of a demand with one task idle in between. Each
 	// gateway keeps one task per segmentsPerMinTask unassigned segments of a demand, up to its share of minTaskBudget.
+	// Several are background tasks, because the gateway would return those that exceed its backlog.
 	segmentsPerMinTask = 256
 	minTaskBudget      = 10
 	// From minCrowdedGroupCount demands on, one segment of each fills a gateway's backlog, which returns any further one.
@@ -184,8 +185,8 @@ func (r *Ready) listGroupLoads(order *dispatchOrder, tasks []*wire.Task) (loads 
 			ownMasks = append(ownMasks, group.mask)
 		}
 		isMinor := largest.bytes > minorDivisor*group.bytes
-		isBackground := isMinor ||
-			group.isOwn && len(groups) >= minCrowdedGroupCount && group.indexes.GetCardinality() > minCrowdedSegmentCount
+		isCrowded := len(groups) >= minCrowdedGroupCount && group.indexes.GetCardinality() > minCrowdedSegmentCount
+		isBackground := isMinor || group.isOwn && (isCrowded || group.getMinTaskCount(false, groupCount) > 1)
 		loads = append(loads, groupLoad{
 			demandGroup: group, isMinor: isMinor, isBackground: isBackground,
 			minTaskCount: group.getMinTaskCount(isBackground, groupCount),
