@@ -9,8 +9,7 @@ import (
 )
 
 // An egressQueue assigns the fragments of a node's transfers to connections, as fast as the pacers of the VM and of
-// each link allow. The oldest transfer goes first, so that a chunk occupies memory at both ends for the shortest time,
-// unless its link is smoothed.
+// each link allow. The oldest transfer goes first, so that a chunk occupies memory at both ends for the shortest time.
 type egressQueue struct {
 	pacer pacing.Pacer
 	// transfers have unassigned fragments. Messages precede chunks.
@@ -22,8 +21,12 @@ type egressQueue struct {
 	waitingFraction float64
 }
 
+// addTransfer counts the wait in the lane toward the age of a smoothed link's chunk. With equal shares, the session that
+// most pieces are bound to would keep a queue while the others are idle. See journal/large-fleet.md.
 func (q *egressQueue) addTransfer(t *transfer) {
-	index := slices.IndexFunc(q.transfers, func(other *transfer) bool { return t.isMessage && !other.isMessage })
+	index := slices.IndexFunc(q.transfers, func(other *transfer) bool {
+		return !other.isMessage && (t.isMessage || t.session.peer.link.isSmoothed() && t.sequence < other.sequence)
+	})
 	if index < 0 {
 		index = len(q.transfers)
 	}
@@ -64,8 +67,6 @@ func (q *egressQueue) assignFragments() (hasCapacity bool) {
 		case t.assignedCount == t.countFragments():
 			hasCapacity = true
 			q.removeTransfer(t)
-		case !t.isMessage && t.session.peer.link.isSmoothed():
-			q.transfers = append(slices.Delete(q.transfers, index, index+1), t)
 		}
 	}
 	if minDelay > 0 {

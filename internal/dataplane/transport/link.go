@@ -302,6 +302,7 @@ func (s *outboundSession) estimateUnsentBytes(now time.Time) float64 {
 func (l *link) dispatchChunk(s *outboundSession, lane uint32, request *chunkRequest) {
 	size := request.bodySize
 	t := &transfer{layout: layout{hasCRC: request.hasCRC}, payload: request.payload.Retain(), suffix: request.suffix}
+	t.sequence = request.sequence
 	t.lane = s.debitCredit(lane, request)
 	t.undeliveredBytes = size - chunkTrailerBytes
 	t.onFinish = func(err error) {

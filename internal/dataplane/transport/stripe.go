@@ -35,6 +35,8 @@ type transfer struct {
 	session *outboundSession
 	// lane is the one whose credit a chunk uses.
 	lane uint32
+	// sequence is that of a chunk's request, and zero for a message.
+	sequence uint64
 	// payload is nil for a message. The transfer owns one reference.
 	payload *buffer.Buffer
 	suffix  []byte
