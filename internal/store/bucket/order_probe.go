@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
@@ -29,6 +31,8 @@ type orderProbe struct {
 	isOrdered atomic.Bool
 	// isolatedDirectories holds each D that is known to be a directory without such a sibling.
 	isolatedDirectories sync.Map
+	// probes lets the listings that start together share the requests for their common stems.
+	probes singleflight.Group
 }
 
 // ListPage returns store.ErrUnordered if the server's order matters at request.StartAfter.
@@ -76,7 +80,8 @@ func (p *orderProbe) probeStems(ctx context.Context, request ListRequest, isStem
 		}
 	}
 	err := pipeline.VisitIndexes(ctx, len(stems), callConcurrency, func(ctx context.Context, index int) error {
-		isDirectory, err := p.probeStem(ctx, stems[index])
+		isDirectory, err := shareKeyedCall(ctx, &p.probes, stems[index],
+			func() (bool, error) { return p.probeStem(ctx, stems[index]) })
 		if !isDirectory {
 			stems[index] = ""
 		}

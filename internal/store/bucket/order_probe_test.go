@@ -7,10 +7,14 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hopcopy/hopcopy/internal/base/pipeline"
 	"github.com/hopcopy/hopcopy/internal/store"
 )
 
@@ -102,4 +106,34 @@ func TestSortedListingKeepsKeysThatAreNotUTF8(t *testing.T) {
 		return nil
 	}))
 	require.Equal(t, expected, listed)
+}
+
+// slowChildLister counts its requests, each of which takes a second.
+type slowChildLister struct {
+	ChildLister
+	requestCount atomic.Int64
+}
+
+func (l *slowChildLister) ListFirstChildren(ctx context.Context, prefix string) ([]string, error) {
+	l.requestCount.Add(1)
+	time.Sleep(time.Second)
+	return l.ChildLister.ListFirstChildren(ctx, prefix)
+}
+
+func TestConcurrentListingsShareTheProbesOfCommonStems(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const listingCount, commonStemCount = 48, 4
+		client := &walkingClient{}
+		for index := range listingCount {
+			client.names = append(client.names, fmt.Sprintf("run-1/Data/Calls/%02d", index))
+		}
+		children := &slowChildLister{ChildLister: client}
+		lister := &sortedLister{client: client, orderProbe: &orderProbe{Client: client, children: children}}
+		listKey := func(ctx context.Context, i int) error {
+			request := ListRequest{StartAfter: client.names[i], LastName: client.names[i]}
+			return lister.streamObjects(request)(ctx, func(store.Object) error { return nil })
+		}
+		require.NoError(t, pipeline.VisitIndexes(t.Context(), listingCount, listingCount, listKey))
+		require.EqualValues(t, listingCount+commonStemCount, children.requestCount.Load())
+	})
 }
