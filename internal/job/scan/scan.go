@@ -24,6 +24,9 @@ const (
 	// A slice runs for at least minSeekMultiple times the duration of its seek, which the next slice has to repeat.
 	// See journal/bug-502-slow-seek.md.
 	minSeekMultiple = 5
+	// The rest of an overdue first slice has at most maxPiecesPerSlice pieces for as many keys as that slice has processed.
+	// The task of a smaller piece would take longer to open and to seek than to scan. See journal/large-fleet.md.
+	maxPiecesPerSlice = 4
 )
 
 // A Piece is a part of a key range.
@@ -157,6 +160,7 @@ func (t *Task) runStep(ctx context.Context, step *Step) (remaining []Piece, _ er
 	if err != nil {
 		return nil, err
 	}
+	pieceCount := max(int64(t.message.GetSplitCount()), 1)
 	if limit == "" {
 		slice := t.newSlice(rest, startTime)
 		if err := step.Scan(ctx, slice); err != nil {
@@ -166,13 +170,15 @@ func (t *Task) runStep(ctx context.Context, step *Step) (remaining []Piece, _ er
 		if rest.StartAfter = slice.checkpoint; rest.StartAfter == "" {
 			return nil, nil
 		}
-		// A task costs several round trips, so a small rest is not worth many.
-		if remaining, err = space.SplitRange(ctx, rest, 1); len(remaining) != 1 || err != nil ||
-			remaining[0].EstimatedKeyCount < slice.keyCount {
+		if remaining, err = space.SplitRange(ctx, rest, 1); len(remaining) != 1 || err != nil {
 			return remaining, err
 		}
+		pieceCount = min(pieceCount, maxPiecesPerSlice*remaining[0].EstimatedKeyCount/max(slice.keyCount, 1))
+		if pieceCount <= 1 {
+			return remaining, nil
+		}
 	}
-	return space.SplitRange(ctx, rest, max(int(t.message.GetSplitCount()), 1))
+	return space.SplitRange(ctx, rest, int(pieceCount))
 }
 
 func (t *Task) runShard(ctx context.Context, step *Step) (*wire.ScanProgress, error) {

@@ -56,3 +56,28 @@ func TestSliceRunsForAMultipleOfItsSeek(t *testing.T) {
 		}
 	}
 }
+
+func TestRestOfAnOverdueSliceIsSplitByTheKeysThatItProcessed(t *testing.T) {
+	const processedCount, splitCount = 100, 252
+	for remainingCount, expectedCount := range map[int]int{30: 1, 80: 3, 200: 8, 100_000: splitCount} {
+		synctest.Test(t, func(t *testing.T) {
+			var names Names
+			for index := range processedCount + remainingCount {
+				names = append(names, fmt.Sprintf("%06d", index))
+			}
+			step := &Step{
+				Open: func(context.Context) (Space, error) { return names, nil },
+				Scan: func(_ context.Context, slice *Slice) error {
+					slice.EndsAfter(names[processedCount-2], (processedCount-1)*KeysPerName)
+					time.Sleep(MaxSliceDuration + time.Second)
+					slice.EndsAfter(names[processedCount-1], KeysPerName)
+					return nil
+				},
+			}
+			progress, err := NewTask(&wire.ScanTask{SliceKeyCount: 1 << 40, SplitCount: splitCount}).
+				Run(t.Context(), []*Step{step})
+			require.NoError(t, err)
+			require.Len(t, progress.GetRemaining(), expectedCount, "%d remaining names", remainingCount)
+		})
+	}
+}
