@@ -38,6 +38,8 @@ type report struct {
 	// TrailingGB is what the last destination had when the first completion marker was written.
 	FirstMarkerSeconds float64 `json:"first_marker_seconds"`
 	TrailingGB         float64 `json:"trailing_gb"`
+	// MarkerSeconds is indexed by destination.
+	MarkerSeconds []float64 `json:"marker_seconds"`
 	simulation.ProjectionErrors
 
 	// With a floor, CapUSD is the least cap at which the ideal meets it, and IdealSeconds is its deadline.
@@ -170,6 +172,7 @@ func (r *report) setResult(result *simulation.Result) {
 		r.FirstMarkerSeconds = first.ElapsedSeconds
 		r.TrailingGB = units.Bytes(first.Destinations[len(first.Destinations)-1].BytesDelivered).Gigabytes()
 	}
+	r.MarkerSeconds = result.MarkerSeconds
 	r.ProjectionErrors = result.ProjectionErrors
 	r.InvoiceUSD = invoice.Total().USD()
 	r.EgressUSD = invoice.Egress.USD()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
+	"github.com/hopcopy/hopcopy/internal/base/bitmask"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine"
 	"github.com/hopcopy/hopcopy/internal/localcloud/scenario"
@@ -55,7 +56,9 @@ type Result struct {
 	Elapsed time.Duration
 	Times   TimeBreakdown
 	// FirstMarker is the job when its first destination was complete, or nil.
-	FirstMarker      *hopcopyv1.Job
+	FirstMarker *hopcopyv1.Job
+	// MarkerSeconds holds the time of the completion marker of each destination, or zero.
+	MarkerSeconds    []float64
 	ProjectionErrors ProjectionErrors
 	// OutageCost is the Cost of RunOptions.LongOutage.
 	OutageCost units.Money
@@ -135,6 +138,7 @@ func RunScenario(events *scenario.Scenario, base *profile.Profile, options RunOp
 	var projections projectionRecorder
 	outage := destinationOutage{region: endpoints[len(endpoints)-1], maxDuration: options.Outage}
 	var firstMarker *hopcopyv1.Job
+	markerSeconds := make([]float64, len(events.Destinations))
 	if options.FailoverInterval > 0 {
 		scheduleFailovers(s, options.FailoverInterval)
 	}
@@ -147,6 +151,9 @@ func RunScenario(events *scenario.Scenario, base *profile.Profile, options RunOp
 		if firstMarker == nil && data.CompletedMask != 0 {
 			firstMarker = s.Jobs[id]
 		}
+		for index := range bitmask.IterateIndexes(data.CompletedMask) {
+			markerSeconds[index] = cmp.Or(markerSeconds[index], s.Now.Sub(start).Seconds())
+		}
 		times.recordStep(s.Jobs[id])
 		projections.recordStep(s.Jobs[id])
 		timeline.recordStep()
@@ -156,6 +163,7 @@ func RunScenario(events *scenario.Scenario, base *profile.Profile, options RunOp
 		VMCount: len(s.Provider.gatewaysByID), DeathCount: cloud.deathCount,
 		PlanCount: s.PlanCount, WriteCount: s.WriteCount, Load: s.Load, FirstMarker: firstMarker,
 		ProjectionErrors: projections.computeErrors(s.Jobs[id]), OutageCost: options.LongOutage.Cost,
+		MarkerSeconds: markerSeconds,
 	}
 	s.RunUntil(func() bool { return violation != nil || result.Job.State.IsActive() || len(s.Provider.Running) == 0 })
 	result.Invoice = s.Provider.ComputeInvoice(id)
