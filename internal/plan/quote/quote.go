@@ -88,6 +88,22 @@ func ComputeMostProfitable(request Request, price units.USDPerGB) (*Quote, error
 	})
 }
 
+// ComputeDemandRates is ComputeMostProfitable with a price and a rate for each demand.
+func ComputeDemandRates(request Request, prices *solver.DemandPrices, terms solver.SurplusTerms) (*Quote, error) {
+	return computeQuote(request, func(c *calculator) (*solver.Plan, error) {
+		return c.solver.FindDemandRates(prices, terms)
+	})
+}
+
+// ComputeDemandPrices divides price, the value of a wire GB, among the demands of request, which has InitialRoutes.
+func ComputeDemandPrices(request Request, price units.USDPerGB) (*solver.DemandPrices, error) {
+	s, err := solver.NewSolver(request.buildProblem())
+	if err != nil {
+		return nil, err
+	}
+	return s.ComputeDemandPrices(price)
+}
+
 // planChooser answers one question about a calculator's problem.
 type planChooser func(*calculator) (*solver.Plan, error)
 

@@ -14,6 +14,10 @@ import (
 // route, so only the largest demands get them: one per destination, or MaxExactDestinations if that is more.
 const MinDedicatedShare = 0.01
 
+// minUncontestedShare replaces MinDedicatedShare if a job with more than MaxExactDestinations has room for the routes of
+// all demands. Routes to all of its destinations cost a small demand several percent more than its own.
+const minUncontestedShare = 0.0005
+
 // commodity is data that shares one mix of routes. Each route is pruned to the destinations that lack a given byte.
 type commodity struct {
 	mask    uint32
@@ -59,14 +63,19 @@ func (p *Problem) listDedicatedMasks() []uint32 {
 		}
 	}
 	totalSize := p.WireSize()
+	maxCount := max(len(p.Destinations), MaxExactDestinations)
+	minShare := MinDedicatedShare
+	if len(p.Demands) <= maxCount && !p.isExact() {
+		minShare = minUncontestedShare
+	}
 	masks := slices.DeleteFunc(slices.Collect(maps.Keys(sizes)), func(mask uint32) bool {
-		return mask == 0 || mask == p.getFullMask() || float64(sizes[mask]) <= MinDedicatedShare*float64(totalSize)
+		return mask == 0 || mask == p.getFullMask() || float64(sizes[mask]) <= minShare*float64(totalSize)
 	})
 	slices.SortFunc(masks, func(a, b uint32) int { return cmp.Or(cmp.Compare(sizes[b], sizes[a]), cmp.Compare(a, b)) })
 	if len(masks) > 0 && sizes[masks[0]] == totalSize {
 		return nil // The only demand loses nothing by sharing.
 	}
-	return masks[:min(len(masks), max(len(p.Destinations), MaxExactDestinations))]
+	return masks[:min(len(masks), maxCount)]
 }
 
 // sumWireSize returns the bytes of demands that at least one destination of mask lacks.
@@ -108,8 +117,8 @@ func (p *Problem) findMaxSpeedup(plan *Plan, c commodity) units.Gbps {
 	alone.Demands = c.demands
 	routes := slices.DeleteFunc(slices.Clone(plan.Routes),
 		func(route Route) bool { return route.DestinationMask != c.mask })
-	ownRates := p.ComputeLinkRates(&Plan{Rate: plan.Rate, Routes: routes})
-	ownRate := plan.Rate * units.Gbps(alone.getGigabits()/p.getGigabits())
+	ownRates := p.ComputeLinkRates(&Plan{Rate: plan.Rate, Routes: routes, RateFactors: plan.RateFactors})
+	ownRate := plan.Rate * units.Gbps(plan.getRateFactor(c.mask)*alone.getGigabits()/p.getGigabits())
 	validator := newCapacityValidator(&alone)
 	stepCount := sort.Search(1/MinDedicatedShare/step, func(index int) bool {
 		factor := 1 + step*units.Gbps(index+1)

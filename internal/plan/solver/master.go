@@ -46,11 +46,13 @@ const (
 	newVMColumn  = elementKind(newVM)
 	rateColumn   = elementKind(iota)
 	idleVMColumn
+	surplusColumn
 	treeColumn
 	spendRow
 	totalVMRow
 	providerRow
 	vmLoadRow
+	storeRow
 	commodityRow
 	egressRow
 	totalEgressRow
@@ -90,6 +92,8 @@ type master struct {
 	model   *model
 	program lp.Program
 	node    *subproblem
+	// demands is nil if all commodities have the same rate.
+	demands *demandGoal
 	// variables[kind][index] is the inverse of elements.
 	variables   [elementKindCount][]lp.Variable
 	elements    []element
@@ -102,10 +106,10 @@ type master struct {
 	terms      []lp.Term
 }
 
-func newMaster(m *model) *master {
-	result := &master{model: m, poolSlopes: make([]float64, len(m.pools))}
+func newMaster(m *model, demands *demandGoal) *master {
+	result := &master{model: m, demands: demands, poolSlopes: make([]float64, len(m.pools))}
 	for kind := range elementKindCount {
-		length := max(len(m.regions), len(m.commodities), len(m.providerLimits))
+		length := max(len(m.regions), len(m.commodities), len(m.providerLimits), 1+len(m.destinations))
 		if kind >= linkRateRow {
 			length = len(m.links)
 		}
@@ -173,6 +177,9 @@ func (m *master) rebuildProgram(node *subproblem, start *warmStart, maxCost floa
 		}
 	}
 	m.addLocationRows()
+	if m.demands != nil {
+		m.addSurplusColumns(m.demands)
+	}
 	for _, t := range start.trees {
 		if !slices.ContainsFunc(t.edges, func(e edge) bool { return node.vms[e.dst].upper == 0 }) {
 			m.addTree(t)

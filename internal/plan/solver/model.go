@@ -30,7 +30,8 @@ type model struct {
 	destinations []int
 	// pools holds the tier pools, after a free one for the links with a flat price.
 	pools []tierPool
-	// poolRegions holds the sender of each pool.
+	// poolKeys and poolRegions hold the name and the sender of each pool.
+	poolKeys    []profile.TierPool
 	poolRegions []int
 	// initial is nil, or holds the problem's InitialRoutes.
 	initial *initialPlan
@@ -124,6 +125,7 @@ func (m *model) setLinks() {
 	billedGigabytes := wireGigabytes * (1 + problem.Reserve.EgressFraction)
 	poolIndexes := map[profile.TierPool]int{}
 	m.pools = []tierPool{{{}}}
+	m.poolKeys = []profile.TierPool{{}}
 	m.poolRegions = []int{m.source}
 	for src := range m.regions {
 		for dst := range m.regions {
@@ -145,6 +147,7 @@ func (m *model) setLinks() {
 			if poolIndexes[link.GetTierPool()] == 0 {
 				poolIndexes[link.GetTierPool()] = len(m.pools)
 				m.pools = append(m.pools, problem.buildTierPool(link.GetTierPool()))
+				m.poolKeys = append(m.poolKeys, link.GetTierPool())
 				m.poolRegions = append(m.poolRegions, src)
 			}
 			result.pool = poolIndexes[link.GetTierPool()]
@@ -180,19 +183,25 @@ func (m *model) setProviderLimits() error {
 // setVMLoads converts the work at the locations to the model's units.
 func (m *model) setVMLoads() {
 	locationLoads := m.problem.listLocationLoads()
-	unitSeconds := m.problem.getGigabits() / float64(m.rateUnit)
 	for index := range m.regions {
 		region := &m.regions[index]
-		load := sumVMLoad(locationLoads, &region.Region)
-		region.vmsPerRate = load.busiest.seconds / unitSeconds
-		if index == m.source && region.destinationMask != 0 {
-			region.vmsPerRate = max(region.vmsPerRate, 1/region.egress)
-		}
-		if load.writtenSize > 0 {
+		if region.vmsPerRate, region.writeLoad = m.computeLocationLoads(index, locationLoads, 1); region.writeLoad > 0 {
 			region.totalEgress = float64(region.VMTotalEgress / m.rateUnit)
-			region.writeLoad = load.writtenSize.Gigabytes() * 8 / m.problem.getGigabits()
 		}
 	}
+}
+
+// computeLocationLoads returns the vmsPerRate and the writeLoad of the region at index for locationLoads, which stem
+// from wireShare of the data.
+func (m *model) computeLocationLoads(index int, locationLoads []locationLoad, wireShare float64,
+) (vmsPerRate, writeLoad float64) {
+	region := &m.regions[index]
+	load := sumVMLoad(locationLoads, &region.Region)
+	vmsPerRate = load.busiest.seconds / (m.problem.getGigabits() / float64(m.rateUnit))
+	if index == m.source && region.destinationMask != 0 {
+		vmsPerRate = max(vmsPerRate, wireShare/region.egress)
+	}
+	return vmsPerRate, load.writtenSize.Gigabytes() * 8 / m.problem.getGigabits()
 }
 
 // findWidestPaths returns, for each region, the largest bottleneck width of a path from the source.

@@ -28,7 +28,9 @@ type Plan struct {
 	TransferTime time.Duration
 	VMs          map[string]int
 	Routes       []Route
-	Cost         Cost
+	// RateFactors is nil, or holds the rate of the routes of each mask over their proportional part of Rate.
+	RateFactors map[uint32]float64
+	Cost        Cost
 	// OptimalityGap is a proved bound on the relative distance of Rate or Cost.Ceiling from the optimum.
 	OptimalityGap float64
 	Bottleneck    string
@@ -36,6 +38,13 @@ type Plan struct {
 	// above which a route is not used.
 	// It is infinite if FindFastest's cap does not bind. FindCheapest sets it to the price of one more unit of rate.
 	MarginalPrice units.USDPerGB
+}
+
+func (p *Plan) getRateFactor(mask uint32) float64 {
+	if p.RateFactors == nil {
+		return 1
+	}
+	return p.RateFactors[mask]
 }
 
 // computeLinkVolumes returns the bytes that routes send over each link.
@@ -51,7 +60,11 @@ func (p *Problem) computeLinkVolumes(routes []Route) map[profile.LinkKey]units.B
 func (p *Problem) ComputeLinkRates(plan *Plan) map[profile.LinkKey]units.Gbps {
 	rates := map[profile.LinkKey]units.Gbps{}
 	totalSize := max(1, p.WireSize())
-	for key, volume := range p.sumLinkVolumes(plan.Routes) {
+	routes := slices.Clone(plan.Routes)
+	for index := range routes {
+		routes[index].Share *= plan.getRateFactor(routes[index].DestinationMask)
+	}
+	for key, volume := range p.sumLinkVolumes(routes) {
 		rates[key] = plan.Rate * units.Gbps(volume/float64(totalSize))
 	}
 	return rates

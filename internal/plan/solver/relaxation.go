@@ -107,7 +107,7 @@ func (s *search) solveMaster() (float64, error) {
 		if err := program.Solve(); err != nil {
 			return math.Inf(1), err
 		}
-		return program.Value(rate) * (s.master.getCost() - s.goal.revenue), nil
+		return program.Value(rate)*(s.master.getCost()-s.goal.revenue) - s.master.sumSurplusRevenue(), nil
 	}
 	for range maxDinkelbachIterations {
 		program.SetCost(rate, -s.costEstimate)

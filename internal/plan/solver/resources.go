@@ -1,7 +1,9 @@
 package solver
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
@@ -68,21 +70,30 @@ func (r *busiestResource) String() string { return r.name + " in " + r.region }
 
 // computeStoreLimit returns the highest mean rate that the stores allow, which may be infinite, and names that limit.
 func (p *Problem) computeStoreLimit() (rate units.Gbps, description string) {
-	var busiest busiestResource
+	busiest := slices.MaxFunc(p.listStoreResources(), func(a, b busiestResource) int {
+		return cmp.Compare(a.seconds, b.seconds)
+	})
+	return units.Gbps(p.getGigabits() / busiest.seconds), busiest.String()
+}
+
+// listStoreResources returns the busiest resource of the store of each location.
+func (p *Problem) listStoreResources() []busiestResource {
+	resources := make([]busiestResource, 1+len(p.Destinations))
 	for index, load := range p.listLocationLoads() {
+		busiest := &resources[index]
 		if estimate, exists := p.StoreRates[index]; exists {
 			load.access = profile.StoreAccess{Bandwidth: estimate}
 		}
 		if index == 0 {
-			p.addStoreAccess(&busiest, &load.region, load.access, load.size+load.hashedSize, load.readCount)
+			p.addStoreAccess(busiest, &load.region, load.access, load.size+load.hashedSize, load.readCount)
 			continue
 		}
-		p.addStoreAccess(&busiest, &load.region, load.access, load.size, load.writeCount)
+		p.addStoreAccess(busiest, &load.region, load.access, load.size, load.writeCount)
 		if load.hashedSize > 0 {
-			p.addStoreAccess(&busiest, &load.region, load.region.StoreRead, load.hashedSize, load.readCount)
+			p.addStoreAccess(busiest, &load.region, load.region.StoreRead, load.hashedSize, load.readCount)
 		}
 	}
-	return units.Gbps(p.getGigabits() / busiest.seconds), busiest.String()
+	return resources
 }
 
 // addStoreAccess considers the reads or the writes of the store in region.

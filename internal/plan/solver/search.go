@@ -44,6 +44,8 @@ type goal struct {
 	objective objective
 	// revenue is the value of sending all the data.
 	revenue float64
+	// demands, if not nil, lets commodities exceed the rate. It requires negatedProfit.
+	demands *demandGoal
 	rate    interval
 	// tiers, if not nil, restricts the tiers of each pool.
 	tiers []tierRange
@@ -83,7 +85,7 @@ func newSearch(m *model, g goal, incumbent *candidate) *search {
 	s := &search{
 		model:          m,
 		goal:           g,
-		master:         newMaster(m),
+		master:         newMaster(m, g.demands),
 		steiner:        newSteinerSolver(m),
 		incumbent:      incumbent,
 		closedBound:    math.Inf(1),

@@ -39,7 +39,8 @@ func Validate(problem *Problem, plan *Plan) error {
 	if err := validateFleet(problem, plan); err != nil {
 		return err
 	}
-	if err := newCapacityValidator(problem).validate(plan, problem.ComputeLinkRates(plan)); err != nil {
+	validator := newCapacityValidator(problem.scaleDemands(plan))
+	if err := validator.validate(plan, problem.ComputeLinkRates(plan)); err != nil {
 		return err
 	}
 	if expected := problem.ComputeCost(plan); plan.Cost != expected {
