@@ -150,9 +150,16 @@ func (t *taskTable) fillReport(report *wire.Report) {
 		report.ListBatches = append(report.ListBatches, batch.ListBatch)
 	}
 	report.Idle = len(t.running) == 0
+	hasSubsets := false
 	for _, transfer := range t.running {
 		if transfer != nil {
 			report.OpenDeliveredBytes = transfer.AddDeliveredBytes(report.OpenDeliveredBytes)
+			hasSubsets = hasSubsets || transfer.GetTask().ServesSubset(len(report.OpenDeliveredBytes))
+		}
+	}
+	for id, transfer := range t.running {
+		if transfer != nil && hasSubsets {
+			report.AddOpenTask(id, transfer.GetTask(), transfer.AddDeliveredBytes(nil))
 		}
 	}
 }

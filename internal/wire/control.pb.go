@@ -1016,6 +1016,11 @@ type Topology struct {
 	// The source returns the segment tasks up to last_revoked_task_id that serve a destination of revoked_mask.
 	RevokedMask       uint32 `protobuf:"varint,120,opt,name=revoked_mask,json=revokedMask,proto3" json:"revoked_mask,omitempty"`
 	LastRevokedTaskId uint64 `protobuf:"varint,121,opt,name=last_revoked_task_id,json=lastRevokedTaskId,proto3" json:"last_revoked_task_id,omitempty"`
+	// The source starts no chunk that a destination of postponed_mask lacks, and none of the demands whose masks are in
+	// postponed_demand_masks. Other demands' routes would reach their destinations piecemeal, at a higher cost.
+	// Only source gateways get them.
+	PostponedMask        uint32   `protobuf:"varint,122,opt,name=postponed_mask,json=postponedMask,proto3" json:"postponed_mask,omitempty"`
+	PostponedDemandMasks []uint32 `protobuf:"varint,123,rep,packed,name=postponed_demand_masks,json=postponedDemandMasks,proto3" json:"postponed_demand_masks,omitempty"`
 	// The destinations that held an object of this pass when the epoch began, so a new claim there follows a loss.
 	ClaimedDestinationMask uint32 `protobuf:"varint,32,opt,name=claimed_destination_mask,json=claimedDestinationMask,proto3" json:"claimed_destination_mask,omitempty"`
 	unknownFields          protoimpl.UnknownFields
@@ -1204,6 +1209,20 @@ func (x *Topology) GetLastRevokedTaskId() uint64 {
 		return x.LastRevokedTaskId
 	}
 	return 0
+}
+
+func (x *Topology) GetPostponedMask() uint32 {
+	if x != nil {
+		return x.PostponedMask
+	}
+	return 0
+}
+
+func (x *Topology) GetPostponedDemandMasks() []uint32 {
+	if x != nil {
+		return x.PostponedDemandMasks
+	}
+	return nil
 }
 
 func (x *Topology) GetClaimedDestinationMask() uint32 {
@@ -3479,6 +3498,10 @@ type Report struct {
 	ListBatches       []*ListBatch  `protobuf:"bytes,14,rep,name=list_batches,json=listBatches,proto3" json:"list_batches,omitempty"`
 	// Per destination: acknowledged payload bytes of tasks that have no result yet. Not cumulative.
 	OpenDeliveredBytes []int64 `protobuf:"varint,15,rep,packed,name=open_delivered_bytes,json=openDeliveredBytes,proto3" json:"open_delivered_bytes,omitempty"`
+	// The same by task, as the mean over the destinations of its demand. Both lists have equal lengths. They hold only
+	// tasks with such bytes, and are empty unless the job has three or more destinations that lack different data.
+	OpenTaskIds   []uint64 `protobuf:"varint,122,rep,packed,name=open_task_ids,json=openTaskIds,proto3" json:"open_task_ids,omitempty"`
+	OpenTaskBytes []int64  `protobuf:"varint,123,rep,packed,name=open_task_bytes,json=openTaskBytes,proto3" json:"open_task_bytes,omitempty"`
 	// Object content that the source has sealed, first transmissions only. It excludes chunk framing.
 	PayloadBytes int64 `protobuf:"varint,16,opt,name=payload_bytes,json=payloadBytes,proto3" json:"payload_bytes,omitempty"`
 	// The size of the same chunks after compression, with their framing.
@@ -3680,6 +3703,20 @@ func (x *Report) GetListBatches() []*ListBatch {
 func (x *Report) GetOpenDeliveredBytes() []int64 {
 	if x != nil {
 		return x.OpenDeliveredBytes
+	}
+	return nil
+}
+
+func (x *Report) GetOpenTaskIds() []uint64 {
+	if x != nil {
+		return x.OpenTaskIds
+	}
+	return nil
+}
+
+func (x *Report) GetOpenTaskBytes() []int64 {
+	if x != nil {
+		return x.OpenTaskBytes
 	}
 	return nil
 }
@@ -4287,7 +4324,7 @@ const file_wire_control_proto_rawDesc = "" +
 	"\fEnclosingJob\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x12\n" +
 	"\x04pass\x18\x02 \x01(\rR\x04pass\x12\x16\n" +
-	"\x06prefix\x18\x03 \x01(\tR\x06prefix\"\xd1\b\n" +
+	"\x06prefix\x18\x03 \x01(\tR\x06prefix\"\xae\t\n" +
 	"\bTopology\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\rsource_region\x18\x02 \x01(\tR\fsourceRegion\x12/\n" +
@@ -4312,7 +4349,9 @@ const file_wire_control_proto_rawDesc = "" +
 	"\vsample_salt\x18\x1f \x01(\x06R\n" +
 	"sampleSalt\x12!\n" +
 	"\frevoked_mask\x18x \x01(\rR\vrevokedMask\x12/\n" +
-	"\x14last_revoked_task_id\x18y \x01(\x04R\x11lastRevokedTaskId\x128\n" +
+	"\x14last_revoked_task_id\x18y \x01(\x04R\x11lastRevokedTaskId\x12%\n" +
+	"\x0epostponed_mask\x18z \x01(\rR\rpostponedMask\x124\n" +
+	"\x16postponed_demand_masks\x18{ \x03(\rR\x14postponedDemandMasks\x128\n" +
 	"\x18claimed_destination_mask\x18  \x01(\rR\x16claimedDestinationMask\x1aB\n" +
 	"\x14StoreIdentitiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
@@ -4534,7 +4573,7 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x12is_marker_withheld\x18\xf6\x04 \x01(\bR\x10isMarkerWithheld\x12,\n" +
 	"\x11recounted_objects\x18\xf3\x02 \x01(\x03R\x10recountedObjects\x12-\n" +
 	"\x04scan\x18\x90\x03 \x01(\v2\x18.hopcopy.v1.ScanProgressR\x04scan\x121\n" +
-	"\x06verify\x18\x91\x03 \x01(\v2\x18.hopcopy.v1.VerifyResultR\x06verifyJ\x04\b]\x10^\"\xdc\r\n" +
+	"\x06verify\x18\x91\x03 \x01(\v2\x18.hopcopy.v1.VerifyResultR\x06verifyJ\x04\b]\x10^\"\xa8\x0e\n" +
 	"\x06Report\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x05R\x03pid\x12'\n" +
@@ -4554,7 +4593,9 @@ const file_wire_control_proto_rawDesc = "" +
 	"\x13segment_count_limit\x18\f \x01(\x03R\x11segmentCountLimit\x120\n" +
 	"\aresults\x18\r \x03(\v2\x16.hopcopy.v1.TaskResultR\aresults\x128\n" +
 	"\flist_batches\x18\x0e \x03(\v2\x15.hopcopy.v1.ListBatchR\vlistBatches\x120\n" +
-	"\x14open_delivered_bytes\x18\x0f \x03(\x03R\x12openDeliveredBytes\x12#\n" +
+	"\x14open_delivered_bytes\x18\x0f \x03(\x03R\x12openDeliveredBytes\x12\"\n" +
+	"\ropen_task_ids\x18z \x03(\x04R\vopenTaskIds\x12&\n" +
+	"\x0fopen_task_bytes\x18{ \x03(\x03R\ropenTaskBytes\x12#\n" +
 	"\rpayload_bytes\x18\x10 \x01(\x03R\fpayloadBytes\x12\x1d\n" +
 	"\n" +
 	"wire_bytes\x18\x11 \x01(\x03R\twireBytes\x12)\n" +

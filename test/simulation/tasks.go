@@ -225,7 +225,7 @@ func (g *Gateway) findNextChunks(task *Task) ([]*tree, int64) {
 	if size > 0 && task.isPaced() {
 		size = min(size, task.computePacedBytes(&g.s.Conditions))
 	}
-	if size == 0 || !task.isReady(g.s.Now) || g.findFailingStores(task) != 0 {
+	if size == 0 || g.Topology.IsPostponed(mask) || !task.isReady(g.s.Now) || g.findFailingStores(task) != 0 {
 		return nil, 0
 	}
 	if task.missing.routes != g.view.routeTable {
@@ -429,8 +429,14 @@ func (g *Gateway) addTaskProgress(report *wire.Report) {
 	if g.data.ListedKeysPerSecond > 0 {
 		report.ListTaskLimit = listTaskLimit
 	}
+	hasSubsets := slices.ContainsFunc(g.Tasks, func(task *Task) bool {
+		return task.GetSegment().ServesSubset(g.data.countDestinations())
+	})
 	for _, task := range g.Tasks {
 		if task.sentBytes > 0 {
+			if hasSubsets {
+				report.AddOpenTask(task.Id, task.GetSegment(), task.acknowledgedBytes)
+			}
 			for index, size := range task.acknowledgedBytes {
 				report.OpenDeliveredBytes[index] += size
 			}

@@ -96,6 +96,29 @@ func TestChunksOfABlockedDemandLeaveLoadCapacityForAnother(t *testing.T) {
 	w.waitUntilIdle()
 }
 
+func TestPostponedChunkWaitsWithoutBlockingAnotherDemand(t *testing.T) {
+	w := newTestNetwork(t, "east", "west")
+	w.startGateways("source-1", "east-1", "west-1")
+	w.postponedMask = 0b10
+	w.publishRoutes(newRoute(10, 0b01, "source>east"))
+	transfer := &testTransfer{network: w, chunkCount: 2, results: make(chan error, 2)}
+	source := w.nodes["source-1"]
+	go func() { _ = source.StartDelivery(t.Context(), transfer.newDelivery(0, 0b11)) }() // requireResults shows an error.
+	w.waitUntil("the postponed chunk is queued", func() (isQueued bool) {
+		source.sender.withLock(func() { isQueued = len(source.sender.admissionQueue) == 1 })
+		return isQueued
+	})
+	require.NoError(t, source.StartDelivery(t.Context(), transfer.newDelivery(1, 0b01)))
+	w.waitUntil("east has the other chunk", func() bool { return len(transfer.results) == 1 })
+	require.Equal(t, 1, w.countSentChunks("source", "east"))
+
+	w.postponedMask = 0
+	w.publishRoutes(newRoute(10, 0b11, "source>east>west"))
+	transfer.requireResults(nil)
+	w.waitUntilIdle()
+	require.Equal(t, 2, w.countSentChunks("source", "east"))
+}
+
 func TestReplansResendNothing(t *testing.T) {
 	w := newTestNetwork(t, "east", "west")
 	w.startGateways("source-1", "relay-1", "east-1", "west-1")

@@ -51,12 +51,13 @@ type testNetwork struct {
 	beforeChunk func(ctx context.Context, gatewayID string) error
 	handleCall  func(ctx context.Context, gatewayID string, request []byte) ([]byte, error)
 
-	nodes        map[string]*Node
-	updaters     map[string]func(*wire.Topology)
-	peers        []*wire.Peer
-	routes       []*hopcopyv1.Route
-	resendLinks  []*hopcopyv1.Link
-	messagePaths []*wire.RegionPath
+	nodes         map[string]*Node
+	updaters      map[string]func(*wire.Topology)
+	peers         []*wire.Peer
+	routes        []*hopcopyv1.Route
+	resendLinks   []*hopcopyv1.Link
+	postponedMask uint32
+	messagePaths  []*wire.RegionPath
 
 	hasDefaultWindows bool
 
@@ -255,6 +256,7 @@ func (w *testNetwork) publishRoutes(routes ...*hopcopyv1.Route) {
 			topology.SourceCount = int32(w.countPeers("source"))
 			topology.Routes = routes
 			topology.ResendLinks = w.resendLinks
+			topology.PostponedMask = w.postponedMask
 		}
 		for _, link := range w.resendLinks {
 			if link.GetSrc() == peer.GetRegion() {

@@ -91,8 +91,11 @@ func (s *sender) waitsForLoads() bool {
 // isAtInFlightLimit reports whether the routes have no chunk to send because the limit admits none. It is false if
 // running loads hold most of that limit.
 func (s *sender) isAtInFlightLimit() bool {
-	return len(s.readyQueue) == 0 && len(s.admissionQueue) > 0 && 2*s.loadingBytes < s.inFlightBytes &&
-		!s.fitsInFlightLimit(s.selectAdmission())
+	if len(s.readyQueue) > 0 || 2*s.loadingBytes >= s.inFlightBytes {
+		return false
+	}
+	d := s.selectAdmission()
+	return d != nil && !s.fitsInFlightLimit(d)
 }
 
 func (s *sender) fitsInFlightLimit(d *delivery) bool {
@@ -188,11 +191,16 @@ func (s *sender) runDelivery(d *delivery) error {
 }
 
 // selectAdmission returns the oldest waiting delivery among those whose demand has the fewest chunks loading or
-// ready, so that the chunks of one demand do not keep another's routes idle.
-func (s *sender) selectAdmission() *delivery {
-	return slices.MinFunc(s.admissionQueue, func(a, b *delivery) int {
-		return cmp.Compare(s.loadAheadByDemand[a.DemandMask], s.loadAheadByDemand[b.DemandMask])
-	})
+// ready, so that the chunks of one demand do not keep another's routes idle. It returns nil if all are postponed.
+func (s *sender) selectAdmission() (selected *delivery) {
+	for _, d := range s.admissionQueue {
+		if (selected == nil || s.loadAheadByDemand[d.DemandMask] < s.loadAheadByDemand[selected.DemandMask]) &&
+			// A streamed part that waited here would keep the parts of all other demands from opening.
+			(d.Binding != nil || !s.members.view.topology.IsPostponed(d.DemandMask)) {
+			selected = d
+		}
+	}
+	return selected
 }
 
 // mayLoadAhead reports whether d fits the load window. A demand with less than an equal share of the window may exceed
@@ -223,7 +231,8 @@ func (s *sender) advanceDeliveries() {
 	}
 	for len(s.admissionQueue) > 0 && s.members.view.topology != nil {
 		d := s.selectAdmission()
-		if !hasCapacity(s.loadedBytes, d.Size, s.memoryLimit) || !s.mayLoadAhead(d) || !s.fitsInFlightLimit(d) {
+		if d == nil || !hasCapacity(s.loadedBytes, d.Size, s.memoryLimit) || !s.mayLoadAhead(d) ||
+			!s.fitsInFlightLimit(d) {
 			return
 		}
 		s.admissionQueue = removeElement(s.admissionQueue, d)

@@ -53,6 +53,9 @@ func (s *Source) AcceptSegment(pass *wire.Pass, task *wire.SegmentTask) *Transfe
 	}
 }
 
+// GetTask returns the task that t runs.
+func (t *Transfer) GetTask() *wire.SegmentTask { return t.task }
+
 // AddDeliveredBytes adds the payload that each destination has acknowledged to totals, which it grows as needed.
 func (t *Transfer) AddDeliveredBytes(totals []int64) []int64 {
 	totals = slices.Grow(totals, len(t.deliveredBytes))[:len(t.deliveredBytes)]

@@ -50,6 +50,19 @@ func estimateSubsetDeliveries(g *fleet.Gateway, servedMask uint32) (size units.B
 	return units.Bytes(float64(deliveredBytes) * float64(payloadBytes) / float64(max(neededBytes, 1))), hasSubsets
 }
 
+// sumListedBytes returns, by demand, what the tasks that their gateways list have delivered.
+func (d *Dispatcher) sumListedBytes() map[uint32]units.Bytes {
+	bytesByMask := map[uint32]units.Bytes{}
+	for g := range d.sentBytes {
+		for _, task := range g.Record.Tasks {
+			if size := g.Record.Counters.FindOpenTaskBytes(task.Id); size > 0 {
+				bytesByMask[task.GetSegment().GetDemandMask()] += units.Bytes(size)
+			}
+		}
+	}
+	return bytesByMask
+}
+
 // keepDeliveredBytes keeps CountDeliveredBytes from falling below its value at report, when tasks of g end.
 func (d *Dispatcher) keepDeliveredBytes(g *fleet.Gateway, report *wire.Report) {
 	for index, totals := range d.progress.Pass.Destinations {
@@ -66,7 +79,7 @@ func (d *Dispatcher) ApplyResults(g *fleet.Gateway, results []*wire.TaskResult, 
 	}
 	if len(results) == 0 || !slices.ContainsFunc(results, isRequeued) && !d.Queue.HasRetainedBytes() {
 		for _, result := range results {
-			d.applyResult(g, result)
+			d.applyResult(g, result, previous)
 		}
 		return
 	}
@@ -79,7 +92,7 @@ func (d *Dispatcher) ApplyResults(g *fleet.Gateway, results []*wire.TaskResult, 
 	}
 	d.keepDeliveredBytes(g, previous)
 	for _, result := range results {
-		d.applyResult(g, result)
+		d.applyResult(g, result, previous)
 	}
 	for index, totals := range destinations {
 		interruptedBytes[index] -= d.sumKnownBytes(index, totals, g, g.Record.Counters)

@@ -58,3 +58,31 @@ func TestOpenTasksOfDisjointSubsetsCountAsDelivered(t *testing.T) {
 	d.sentBytes[g] = 1200
 	require.EqualValues(t, 900, d.sumDeliveredBytes())
 }
+
+func TestListedTasksCountForTheirOwnDemandsAfterARestoreAndALoss(t *testing.T) {
+	d := New(&wire.JobRecord{}, &wire.ProgressRecord{Pass: NewPassProgress(4)}, nil, &policy.Clock{}, nil)
+	counters := &wire.Report{OpenDeliveredBytes: []int64{100, 100, 100, 800}}
+	g := &fleet.Gateway{Record: &wire.GatewayRecord{Counters: counters}}
+	for index, mask := range []uint32{0b0111, 0b1000} {
+		d.Queue.AddSegment(&wire.Segment{Index: uint64(index), Demands: []*wire.Demand{
+			{DestinationMask: mask, Payload: &wire.Volume{Objects: 1, Bytes: 1000}},
+		}})
+		segmentTask := &wire.SegmentTask{Index: uint64(index), DemandMask: mask, PayloadBytes: 1000}
+		g.Record.Tasks = append(g.Record.Tasks,
+			&wire.Task{Id: uint64(index + 1), Kind: &wire.Task_Segment{Segment: segmentTask}})
+	}
+	counters.AddOpenTask(1, g.Record.Tasks[0].GetSegment(), []int64{100, 100, 100, 0})
+	counters.AddOpenTask(2, g.Record.Tasks[1].GetSegment(), []int64{0, 0, 0, 800})
+	requireRemainingBytes := func(demands []*wire.Demand) {
+		t.Helper()
+		require.InDelta(t, 900, demands[0].Payload.Bytes, 1)
+		require.InDelta(t, 200, demands[1].Payload.Bytes, 1)
+	}
+
+	require.NoError(t, d.RestoreTasks(g))
+	requireRemainingBytes(d.ListUndeliveredDemands(0))
+	requireRemainingBytes(d.ListUnsentDemands())
+
+	d.AbandonTasks(g)
+	requireRemainingBytes(d.ListUnsentDemands())
+}

@@ -78,15 +78,22 @@ func (d *Dispatcher) RestoreTasks(g *fleet.Gateway) error {
 				return fmt.Errorf("assigned segment %d is missing", segmentTask.Index)
 			}
 			d.Queue.AssignSegment(segmentTask.Index, getTaskMask(segmentTask))
-			d.sentBytes[g] = getMaxOpenDeliveredBytes(g)
+			d.sentBytes[g] = estimateOpenDeliveredBytes(g)
 		}
 	}
 	return nil
 }
 
-// getMaxOpenDeliveredBytes returns the most that any destination has received for the tasks of g without a result.
-func getMaxOpenDeliveredBytes(g *fleet.Gateway) units.Bytes {
-	return units.Bytes(slices.Max(append([]int64{0}, g.Record.Counters.GetOpenDeliveredBytes()...)))
+// estimateOpenDeliveredBytes returns the payload that g has sent for its tasks without a result. That is the most that
+// any destination has received, unless g lists its tasks.
+func estimateOpenDeliveredBytes(g *fleet.Gateway) (size units.Bytes) {
+	if len(g.Record.Counters.GetOpenTaskIds()) == 0 {
+		return units.Bytes(slices.Max(append([]int64{0}, g.Record.Counters.GetOpenDeliveredBytes()...)))
+	}
+	for _, task := range g.Record.Tasks {
+		size += units.Bytes(g.Record.Counters.FindOpenTaskBytes(task.Id))
+	}
+	return size
 }
 
 // RecordProgress ends the retries of failed tasks.
@@ -108,7 +115,7 @@ func (d *Dispatcher) HasTasks() bool {
 // ListUnsentDemands returns the remaining work without the chunks in flight, which is a lower bound.
 // A chunk is in flight from the start of its read, because the store's fees are paid then.
 func (d *Dispatcher) ListUnsentDemands() []*wire.Demand {
-	return d.Queue.Backlog.ListDemands(d.sumSentBytes())
+	return d.Queue.Backlog.ListSubsetDemands(d.sumSentBytes(), d.sumListedBytes())
 }
 
 // ListUnpaidDemands is ListUnsentDemands without stagedBytes of payload, and without the requests of open tasks.
@@ -121,6 +128,9 @@ func (d *Dispatcher) ListUnpaidDemands(stagedBytes units.Bytes) []*wire.Demand {
 // ListUndeliveredDemands returns the remaining work with the chunks in flight, less paidBytes of them.
 // Without paidBytes, that is an upper bound.
 func (d *Dispatcher) ListUndeliveredDemands(paidBytes units.Bytes) []*wire.Demand {
+	if bytesByMask := d.sumListedBytes(); len(bytesByMask) > 0 {
+		return d.Queue.Backlog.ListSubsetDemands(d.sumDeliveredBytes()+paidBytes, bytesByMask)
+	}
 	return d.Queue.Backlog.ListMaxDemands(d.sumDeliveredBytes() + paidBytes)
 }
 
@@ -149,6 +159,10 @@ func (d *Dispatcher) sumSentBytes() (sentBytes units.Bytes) {
 func (d *Dispatcher) sumDeliveredBytes() (deliveredBytes units.Bytes) {
 	servedMask := d.Queue.Backlog.ComputePendingMask() &^ d.record.Separation.GetSeparatedMask()
 	for g, size := range d.sentBytes {
+		if len(g.Record.Counters.GetOpenTaskIds()) > 0 {
+			deliveredBytes += estimateOpenDeliveredBytes(g)
+			continue
+		}
 		if estimate, hasSubsets := estimateSubsetDeliveries(g, servedMask); hasSubsets {
 			deliveredBytes += min(size, estimate)
 			continue
@@ -209,7 +223,7 @@ func findTask(g *fleet.Gateway, id uint64) int {
 func markTasksChanged(g *fleet.Gateway) { g.IssueGrant(units.Money(g.Account.Grant().GetLimit())) }
 
 // applyResult settles a task. A result for a task that g no longer holds is a repeat.
-func (d *Dispatcher) applyResult(g *fleet.Gateway, result *wire.TaskResult) {
+func (d *Dispatcher) applyResult(g *fleet.Gateway, result *wire.TaskResult, previous *wire.Report) {
 	g.Stream.SettleTask(result.TaskId)
 	taskIndex := findTask(g, result.TaskId)
 	if taskIndex < 0 {
@@ -251,7 +265,7 @@ func (d *Dispatcher) applyResult(g *fleet.Gateway, result *wire.TaskResult) {
 		d.applyStateLoss(segmentTask, result)
 		d.limitRepairs(result)
 	default:
-		d.requeueTask(g, task)
+		d.requeueTask(g, task, previous)
 		applyFailure(d, g, task, result)
 	}
 	if len(g.Record.Tasks) == 0 {
@@ -322,12 +336,12 @@ func (d *Dispatcher) AbandonTasks(g *fleet.Gateway) {
 	if len(g.Record.Tasks) == 0 {
 		return
 	}
-	d.sentBytes[g] = getMaxOpenDeliveredBytes(g)
+	d.sentBytes[g] = estimateOpenDeliveredBytes(g)
 	d.keepDeliveredBytes(g, g.Record.Counters)
 	for _, task := range g.Record.Tasks {
 		d.ramp.recordEnd(task.Id, false, d.clock.Now())
 		countInterruptedTask(d.progress.Pass, task.GetSegment(), nil)
-		d.requeueTask(g, task)
+		d.requeueTask(g, task, g.Record.Counters)
 	}
 	d.retainBytes(g.Record.Tasks, g.Record.Counters.GetOpenDeliveredBytes())
 	g.Record.Tasks = nil
@@ -335,8 +349,15 @@ func (d *Dispatcher) AbandonTasks(g *fleet.Gateway) {
 }
 
 // requeueTask acts only on a segment, because other tasks are derived from the job's state.
-func (d *Dispatcher) requeueTask(g *fleet.Gateway, task *wire.Task) {
-	if segmentTask := task.GetSegment(); segmentTask != nil {
+// report is the last one of g in which the task was open.
+func (d *Dispatcher) requeueTask(g *fleet.Gateway, task *wire.Task, report *wire.Report) {
+	switch segmentTask := task.GetSegment(); {
+	case segmentTask == nil:
+	case len(report.GetOpenTaskIds()) > 0:
+		size := units.Bytes(report.FindOpenTaskBytes(task.Id))
+		d.sentBytes[g] -= min(d.sentBytes[g], size)
+		d.Queue.RequeueSegment(segmentTask.Index, size)
+	default:
 		d.Queue.RequeueSegment(segmentTask.Index, d.deductSentBytes(g, segmentTask.Index))
 	}
 }

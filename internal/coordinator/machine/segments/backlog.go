@@ -1,6 +1,8 @@
 package segments
 
 import (
+	"maps"
+
 	"github.com/hopcopy/hopcopy/internal/base/bitmask"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/plan/solver"
@@ -79,6 +81,14 @@ func (b *Backlog) ListDemands(sentBytes units.Bytes) []*wire.Demand {
 // ListMaxDemands returns an upper bound on what remains after deliveredBytes of the assigned segments.
 func (b *Backlog) ListMaxDemands(deliveredBytes units.Bytes) []*wire.Demand {
 	return b.maxDemands.listDemands(deliveredBytes)
+}
+
+// ListSubsetDemands is ListDemands, but the parts of sentBytes in bytesByMask count for their own demands. The open
+// tasks of many subsets hold more bytes than the slack of a tight cap pays for, and the subsets' prices differ.
+func (b *Backlog) ListSubsetDemands(sentBytes units.Bytes, bytesByMask map[uint32]units.Bytes) []*wire.Demand {
+	totals := b.demands
+	totals.exact = maps.Clone(totals.exact)
+	return totals.listDemands(sentBytes - totals.subtractWidestFirst(sentBytes, bytesByMask))
 }
 
 // StagedBytes returns the size of the finished ranges of objects that are not complete.
