@@ -188,6 +188,7 @@ func (c *controller) buildSnapshot() replan.Snapshot {
 		}),
 		Serving:        j.fleet.CountByRegion((*fleet.Gateway).IsServing),
 		Limits:         computeVMLimits(j),
+		Allocated:      listAllocatedVMs(j),
 		ProviderLimits: computeProviderVMLimits(j),
 	}
 	if !j.record.IsAdmitted {

@@ -2,6 +2,7 @@ package machine
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/funding"
@@ -71,6 +72,7 @@ func describeJob(j *job) replan.Job {
 	// A stated cap must cover the finish. Later, only a plan that can spare it leaves it unspent.
 	if restart := buildRestartCostModel(j); j.record.IsAdmitted {
 		described.Reserve += restart.EstimateFinishCost() + (j.ledger.Settled() + j.budget.PlannedCost).Scale(lateOutageShare)
+		described.Reserve += computeSubsetTailReserve(j)
 	} else {
 		described.Quote.Spent += restart.EstimateFinishCost() + estimateComparisonCost(j)
 		described.Quote.Spent += j.cluster.config.Rental.Coordinator.CancelCost
@@ -84,6 +86,21 @@ func describeJob(j *job) replan.Job {
 		applyMeasuredOverhead(j, content, &described)
 	}
 	return described
+}
+
+// computeSubsetTailReserve returns what stays unplanned for the end of a job with subsets. Its last segments run on few
+// gateways and slow routes while the whole fleet is billed, and without slack its grants would throttle them further.
+func computeSubsetTailReserve(j *job) units.Money {
+	// The last routes may spend it, so it is at most maxRemainingShare of the remaining cost.
+	const spendDuration, maxCostShare, maxRemainingShare = 3 * time.Second, 0.0015, 0.1
+	if plan := j.controller.planner.Plan(); plan == nil || !plan.HasSubsets() {
+		return 0
+	}
+	admitted := j.record.Job.AdmittedPlan
+	cost := units.Money(admitted.GetCostNanodollars())
+	reserve := cost.Scale(spendDuration.Seconds()/max(admitted.GetDurationSeconds(), 1)) +
+		j.budget.VMRate.ComputeCost(j.timers.Boot)
+	return min(reserve, cost.Scale(maxCostShare), j.budget.PlannedCost.Scale(maxRemainingShare))
 }
 
 // countPaidBytes returns the payload whose routes cost as much as the chunks in flight have paid so far.
@@ -136,12 +153,13 @@ func assessBudget(j *job) *funding.Budget {
 	if j.cluster.isSuspended && len(j.fleet.Gateways()) == 0 {
 		projection.Stage = funding.Idle
 	}
-	if prices := c.planner.Prices(); prices.Planned > 0 {
+	if c.planner.Prices().Planned > 0 {
 		content := j.pass.DescribeContent()
 		undelivered := content.EstimateWork(j.dispatcher.ListUndeliveredDemands(0))
 		unsent := content.EstimateWork(listLeastDemands(j))
-		projection.PlannedCost = funding.ComputeWorkCost(j.pricing, j.getSpec(), undelivered, prices.Planned)
-		projection.CheapestCost = funding.ComputeWorkCost(j.pricing, j.getSpec(), unsent, prices.Cheapest)
+		plannedPrice, cheapestPrice := c.planner.PriceWork(undelivered).Planned, c.planner.PriceWork(unsent).Cheapest
+		projection.PlannedCost = funding.ComputeWorkCost(j.pricing, j.getSpec(), undelivered, plannedPrice)
+		projection.CheapestCost = funding.ComputeWorkCost(j.pricing, j.getSpec(), unsent, cheapestPrice)
 		projection.PlannedCost += c.planner.PlannedCatchUpCost()
 		projection.CheapestCost += c.planner.CatchUpCost()
 		projection.RemainingTime = c.estimateRemainingTime(unsent)

@@ -207,6 +207,17 @@ func isAccountFull(j *job, region string) bool {
 // computeVMLimits returns the VMs that j may plan for in each region. Every endpoint has one, which it may wait for.
 func computeVMLimits(j *job) map[string]int { return applyOwnLimits(j, getAllocation(j).CountLimit) }
 
+// listAllocatedVMs returns the VMs that j may have in the regions of its destinations once none of them fails.
+func listAllocatedVMs(j *job) map[string]int {
+	limits := map[string]int{}
+	for _, region := range j.getSpec().ListDestinationRegions() {
+		if !j.controller.isFleetMinimal {
+			limits[region] = getAllocation(j).CountLimit(region)
+		}
+	}
+	return limits
+}
+
 func applyOwnLimits(j *job, countLimit func(region string) int) map[string]int {
 	limits := make(map[string]int, len(j.cluster.provider.quotas))
 	for region := range j.cluster.provider.quotas {

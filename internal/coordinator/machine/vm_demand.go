@@ -194,7 +194,8 @@ func canRestart(j *job) bool {
 func estimateReadmissionCost(j *job) units.Money {
 	planner := j.controller.planner
 	unsent := j.pass.DescribeContent().EstimateWork(listLeastDemands(j))
-	drainCost := j.budget.PlannedCost - funding.ComputeWorkCost(j.pricing, j.getSpec(), unsent, planner.Prices().Planned)
+	unsentCost := funding.ComputeWorkCost(j.pricing, j.getSpec(), unsent, planner.PriceWork(unsent).Planned)
+	drainCost := j.budget.PlannedCost - unsentCost
 	drainCost = max(drainCost-planner.PlannedCatchUpCost(), 0)
 	return drainCost + j.budget.CheapestCost + buildRestartCostModel(
 		j,

@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/coordinator/machine/estimator"
 	"github.com/hopcopy/hopcopy/internal/plan/quote"
@@ -56,7 +57,10 @@ type Target struct {
 
 	// requiredVMs is what the plan needs.
 	requiredVMs map[string]int
-	maxCost     units.Money
+	// subsetRoutes and demandPrices are those of the plan if its demands may run at their own rates, and otherwise nil.
+	subsetRoutes []*hopcopyv1.Route
+	demandPrices *solver.DemandPrices
+	maxCost      units.Money
 	// budgetPrice is the budget per wire GB, and marginalPrice the price above which the plan uses no route.
 	budgetPrice, marginalPrice units.USDPerGB
 	isLoose                    bool
@@ -98,6 +102,7 @@ func newTarget(r *Request, q *quote.Quote, capacities estimator.Capacities) *Tar
 	target := newTargetWithoutMarginalPrice(r, q, capacities)
 	slack := (target.budgetPrice - target.Prices.Cheapest).ComputeCost(r.job.Expected.SumWireBytes())
 	target.marginalPrice = estimateMarginalPrice(r.buildQuoteRequest(capacities), q, slack)
+	setDemandPrices(r, target, q, capacities)
 	return target
 }
 

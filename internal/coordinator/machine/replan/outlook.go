@@ -125,7 +125,13 @@ func compareWithWaiting(r, served *Request) Outlook {
 		return Outlook{IsCapBinding: !IsUnreachable(err)}
 	}
 	outlook := Outlook{IsCapBinding: !math.IsInf(float64(together.MarginalPrice), 1)}
-	if !isOutageOnly(r.job.Partition.Separation) || !isBlockedByOutage(r) {
+	if !isOutageOnly(r.job.Partition.Separation) {
+		return outlook
+	}
+	if !isBlockedByOutage(r) {
+		if outlook.IsCapBinding && hasMulticastSubsets(r, together) {
+			outlook.WaitTime = together.TransferTime // The other subsets run ahead meanwhile, and need no catch-up.
+		}
 		return outlook
 	}
 	request := served.buildQuoteRequest(served.estimates.Persistent)

@@ -1,10 +1,13 @@
 package replan
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
+	hopcopyv1 "github.com/hopcopy/hopcopy/api/hopcopy/v1"
 	"github.com/hopcopy/hopcopy/internal/base/bitmask"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/plan/quote"
@@ -70,6 +73,17 @@ func renumberMask(mask uint32, destinationIndexes []int) (renumbered uint32) {
 	return renumbered
 }
 
+// restoreMask is the inverse of renumberMask. It returns mask if destinationIndexes is nil.
+func restoreMask(mask uint32, destinationIndexes []int) (restored uint32) {
+	if destinationIndexes == nil {
+		return mask
+	}
+	for position, index := range destinationIndexes {
+		restored |= mask >> position & 1 << index
+	}
+	return restored
+}
+
 // renumberDemands returns the demands of the destinations of mask, which it numbers consecutively.
 // It sums the exact demands that then have the same mask.
 func renumberDemands(demands []*wire.Demand, mask uint32) (renumbered []*wire.Demand) {
@@ -94,11 +108,19 @@ func renumberDemands(demands []*wire.Demand, mask uint32) (renumbered []*wire.De
 }
 
 // listInitialRoutes returns the routes that r has found, or else those of the plan in force, in the numbering of r.
-func (r *Request) listInitialRoutes() (routes []solver.Route) {
+func (r *Request) listInitialRoutes() []solver.Route {
 	if r.foundRoutes != nil || r.plan == nil {
 		return r.foundRoutes
 	}
-	for _, planned := range r.plan.Message.Routes {
+	if r.scope == scopeFleet && r.target.hasDemandPrices() {
+		return r.convertRoutes(r.target.subsetRoutes)
+	}
+	return r.convertRoutes(r.plan.Message.Routes)
+}
+
+// convertRoutes returns the routes of a plan in the numbering of r.
+func (r *Request) convertRoutes(messages []*hopcopyv1.Route) (routes []solver.Route) {
+	for _, planned := range messages {
 		route := solver.Route{DestinationMask: planned.DestinationMask, Rate: units.Gbps(planned.Gbps)}
 		if r.destinationIndexes != nil {
 			route.DestinationMask = renumberMask(route.DestinationMask, r.destinationIndexes)
@@ -112,18 +134,12 @@ func (r *Request) listInitialRoutes() (routes []solver.Route) {
 }
 
 // restoreRouteMasks converts the masks of a plan for r to the job's numbering.
-func restoreRouteMasks(r *Request, plan *Plan) {
+func restoreRouteMasks(r *Request, plan *hopcopyv1.Plan) {
 	if r.destinationIndexes == nil {
 		return
 	}
-	for _, route := range plan.Message.Routes {
-		var mask uint32
-		for position, index := range r.destinationIndexes {
-			if route.DestinationMask == 0 || route.DestinationMask&(1<<position) != 0 {
-				mask |= 1 << index
-			}
-		}
-		route.DestinationMask = mask
+	for _, route := range plan.Routes {
+		route.DestinationMask = restoreMask(cmp.Or(route.DestinationMask, math.MaxUint32), r.destinationIndexes)
 	}
 }
 

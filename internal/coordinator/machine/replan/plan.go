@@ -39,6 +39,8 @@ type Plan struct {
 	MaxInFlightBytes units.Bytes
 	// RequiresCompression is set if the budget does not cover uncompressed chunks.
 	RequiresCompression bool
+	// PostponedMask holds the destinations that no route reaches. The chunks that one of them lacks wait at the source.
+	PostponedMask uint32
 }
 
 // ListLinks returns the links that carry chunks, in order.
@@ -110,7 +112,7 @@ func (p *Plan) isEquivalent(other *Plan) bool {
 		return a.DestinationMask == b.DestinationMask && slices.EqualFunc(a.Links, b.Links, isSameLink) &&
 			max(math.Abs(a.Gbps-b.Gbps), math.Abs(a.MaxGbps-b.MaxGbps)) <= tolerance
 	}
-	return p.Message.TranscodedShare == other.Message.TranscodedShare &&
+	return p.Message.TranscodedShare == other.Message.TranscodedShare && p.PostponedMask == other.PostponedMask &&
 		p.RequiresCompression == other.RequiresCompression && maps.Equal(p.Message.Vms, other.Message.Vms) &&
 		slices.EqualFunc(p.Message.Routes, other.Message.Routes, isSameRoute)
 }
@@ -123,7 +125,7 @@ func newPlan(q *quote.Quote) *Plan {
 // buildPlan converts a quote for r to the plan that gateways execute.
 func buildPlan(r *Request, q *quote.Quote, target *Target) *Plan {
 	plan := newPlan(q)
-	restoreRouteMasks(r, plan)
+	restoreRouteMasks(r, plan.Message)
 	if r.plan != nil && len(r.job.Expected.Demands) == 1 && isEquallyGood(r, r.plan, plan) {
 		// The solver picks any of several optima, and each change of routes costs connections.
 		plan.Message.Routes = proto.CloneOf(r.plan.Message).Routes

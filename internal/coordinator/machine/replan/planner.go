@@ -83,6 +83,17 @@ func (p *Planner) Target() *Target { return p.target }
 // Prices returns the latest prices, which are zero before the first solve.
 func (p *Planner) Prices() Prices { return p.prices }
 
+// PriceWork is Prices for the demands of work. Subsets differ in price, and they do not advance in proportion.
+func (p *Planner) PriceWork(work Work) Prices {
+	prices := p.prices
+	if p.target.hasDemandPrices() {
+		change := computePriceChange(p.target.demandPrices, work)
+		prices.Planned += change
+		prices.Cheapest += change
+	}
+	return prices
+}
+
 // CatchUpCost returns what the last solve set aside for the separated destinations.
 func (p *Planner) CatchUpCost() units.Money { return p.catchUpCost }
 

@@ -25,8 +25,7 @@ const (
 func solveRates(r *Request, target *Target) (rates *quote.Quote, isOverspent bool) {
 	vms := selectWorkingVMs(r, target)
 	request := fixFleet(r.buildQuoteRequest(r.estimates.Present), vms)
-	isDegraded := r.estimates.Present.OutageCount > target.outageCount ||
-		!isWithin(target.requiredVMs, vms) || !isWithin(vms, target.VMs)
+	isDegraded := r.isDegraded(target, vms)
 	var err error
 	if r.isLong() && !isDegraded && !target.isLoose {
 		rates, err = solvePricedRates(r, request, target)
@@ -51,6 +50,12 @@ func solveRates(r *Request, target *Target) (rates *quote.Quote, isOverspent boo
 		rates.Plan.Vms[region] = int32(count) // A plan without routes has none.
 	}
 	return rates, !isDegraded
+}
+
+// isDegraded reports whether the links, or the working vms, differ from those that target was planned for.
+func (r *Request) isDegraded(target *Target, vms map[string]int) bool {
+	return r.estimates.Present.OutageCount > target.outageCount ||
+		!isWithin(target.requiredVMs, vms) || !isWithin(vms, target.VMs)
 }
 
 func (r *Request) isLong() bool {

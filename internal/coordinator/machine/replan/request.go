@@ -14,8 +14,14 @@ import (
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
-// endpointLoad times its measured rate is planned for a store or a CPU, so that its recovery shows.
-const endpointLoad = 1.25
+const (
+	// endpointLoad times its measured rate is planned for a store or a CPU, so that its recovery shows.
+	endpointLoad = 1.25
+	// A heuristic search for a fleet gets heuristicFleetWorkFactor times the work of others while minThoroughDuration
+	// remains. Otherwise its cheapest plan can be 0.7% too expensive, which is half of the slack of a tight cap.
+	heuristicFleetWorkFactor = 10
+	minThoroughDuration      = 2 * time.Minute
+)
 
 // Job is the work and the money that a job has left.
 type Job struct {
@@ -40,6 +46,8 @@ type Job struct {
 type VMs struct {
 	// Working VMs carry chunks. Serving includes those that are expected to. Limits is the most that the job may have.
 	Working, Serving, Limits map[string]int
+	// Allocated is Limits without those that follow a refusal or a failure.
+	Allocated map[string]int
 	// ProviderLimits is the most that the job may have at each provider with an account-wide quota.
 	ProviderLimits map[string]int
 }
@@ -106,10 +114,14 @@ type Result struct {
 
 // Solve computes the result. It may take seconds, and may run concurrently with the state machine.
 func (r *Request) Solve() Result {
-	if r.canVaryRate() {
+	if r.canVaryRate() || r.target.hasDemandPrices() {
 		r.estimates = r.estimates.RaiseLowerBounds()
 	}
 	r.estimates = r.estimates.ApplyScale()
+	if r.scope == scopeFleet && len(r.job.Quote.Spec.Destinations) > solver.MaxExactDestinations &&
+		r.timers.Remaining >= minThoroughDuration {
+		r.job.Quote.WorkLimit *= heuristicFleetWorkFactor
+	}
 	r.job.Quote.Spec = r.buildQuoteRequest(r.estimates.FaultFree).SelectLargerReserve().Spec
 	chooseVMTypes(r)
 	chooseTranscoding(r)
@@ -140,13 +152,16 @@ func solveServed(r *Request, result Result) Result {
 		}
 		return result
 	case scopeFleet:
-		result.target, result.Err = solveFleet(r)
+		result.target, result.Err = solveFleetForSubsets(r)
 		if result.Err != nil {
 			return result
 		}
 		if r.job.Partition.Separation != nil && r.isFastestUnderCap() && !result.target.isLoose {
 			result.Outlook.IsCapBinding = true
 		}
+	}
+	if result.plan = solveDemandRates(r, result.target); result.plan != nil {
+		return result
 	}
 	var rates *quote.Quote
 	rates, result.isOverspent = solveRates(r, result.target)

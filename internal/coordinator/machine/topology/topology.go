@@ -76,6 +76,21 @@ func (o *Overlay) selectRoutes(plan *replan.Plan, spec *hopcopyv1.JobSpec, e *es
 	})
 }
 
+// listUnroutedDemands returns the masks of the subsets of plan that have none of their routes in the overlay.
+func (o *Overlay) listUnroutedDemands(plan *replan.Plan) (masks []uint32) {
+	if len(o.Routes) == len(plan.Message.GetRoutes()) || !plan.HasSubsets() {
+		return nil
+	}
+	for _, planned := range plan.Message.Routes {
+		mask := planned.DestinationMask
+		hasMask := func(route *hopcopyv1.Route) bool { return route.DestinationMask == mask }
+		if !slices.ContainsFunc(o.Routes, hasMask) && !slices.Contains(masks, mask) {
+			masks = append(masks, mask)
+		}
+	}
+	return masks
+}
+
 // listResendLinks returns the healthy links from each relay region that no route uses, but whose gateways may still
 // retain chunks, to the regions of the routes. It omits those that cost as much as the most expensive route.
 func (o *Overlay) listResendLinks(in *Input) (links []*hopcopyv1.Link) {
@@ -143,6 +158,8 @@ func Build(in *Input) Overlay {
 		}
 		if region == in.SourceRegion {
 			topology.Routes = overlay.Routes
+			topology.PostponedMask = in.Plan.PostponedMask
+			topology.PostponedDemandMasks = overlay.listUnroutedDemands(in.Plan)
 			topology.ResendLinks = resendLinks
 			topology.SourceCount = countActivePeers(in.Peers, region)
 		}
