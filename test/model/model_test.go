@@ -150,6 +150,7 @@ func TestKnownBug467To469HistoriesViolateTheModel(t *testing.T) {
 	const maxAttemptCount = 20
 	for number, expected := range map[int]string{
 		630: "second delivery",
+		720: ".hold1:[corrupt_metadata]",
 	} {
 		t.Run(fmt.Sprint(number), func(t *testing.T) {
 			t.Parallel()
