@@ -47,8 +47,8 @@ type backlog struct {
 	requestReport func()
 
 	mutex sync.Mutex
-	// accepted, dispatched and publishedLimit are cumulative. Work that is returned or needs no chunk counts as
-	// dispatched.
+	// accepted, dispatched and publishedLimit are cumulative. Work that is returned, yields its turn or needs no chunk
+	// counts as dispatched.
 	accepted, dispatched, publishedLimit       workload
 	plannedRate                                units.Gbps
 	roundTripTime, readLatency, inspectLatency time.Duration
@@ -114,6 +114,11 @@ func (b *backlog) recordDispatched(work workload) {
 		b.meanSegments.AddSample(now, float64(work.segmentCount))
 		b.isBelowPlan = b.isBelowPlan && b.recentBytes.ComputePerSecond(now) < b.plannedRate.BytesPerSecond()/2
 	})
+}
+
+// removeWork is recordDispatched without an effect on the measured rate.
+func (b *backlog) removeWork(work workload) {
+	b.updateState(func() { b.dispatched = b.dispatched.addWorkload(work) })
 }
 
 // removeExcessSegment removes an unstarted segment of payloadBytes, if the others exceed the limit by

@@ -7,14 +7,18 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/hopcopy/hopcopy/internal/base/concurrent"
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
 
+// maxYieldedTaskCount bounds the work that a gateway holds outside its backlog, if all its inspections are slow.
+const maxYieldedTaskCount = 16
+
 // A reservation is one task's share of the source's ticket queues, backlog and entry slots.
 type reservation struct {
-	backlog    *backlog
-	entrySlots *semaphore.Weighted
+	backlog                *backlog
+	entrySlots, yieldSlots *semaphore.Weighted
 	// A background task takes no entry slots, and is not in the backlog. It lasts long enough to block all others.
 	isBackground bool
 	payloadBytes units.Bytes
@@ -22,7 +26,7 @@ type reservation struct {
 	slotTicket, dispatchTicket ticket
 	// undispatchedBytes is the part of the task's payload that is not dispatched. A retry makes it negative.
 	undispatchedBytes atomic.Int64
-	// isInBacklog is cleared if the backlog removes the task as excess.
+	// isInBacklog is cleared if the backlog removes the task as excess, or the task yields its turn.
 	isInBacklog                   bool
 	entrySlotCount                int64
 	ticketRelease, backlogRelease sync.Once
@@ -32,6 +36,7 @@ func (s *Source) newReservation(task *wire.SegmentTask) *reservation {
 	r := &reservation{
 		backlog:        s.backlog,
 		entrySlots:     s.entrySlots,
+		yieldSlots:     s.yieldSlots,
 		isBackground:   task.GetIsBackground(),
 		payloadBytes:   units.Bytes(task.GetPayloadBytes()),
 		slotTicket:     s.reservationOrder.takeTicket(),
@@ -71,6 +76,32 @@ func (r *reservation) reduceEntrySlots(maxCount int64) {
 	keptCount := min(r.entrySlotCount, maxCount)
 	r.entrySlots.Release(r.entrySlotCount - keptCount)
 	r.entrySlotCount = keptCount
+}
+
+// yieldTurnDuring calls inspect. If that lasts beyond queueTimeout and the task's dispatch turn, the links would idle.
+// The task then leaves the dispatch order and the backlog, and later dispatches beside the task whose turn it is.
+// It takes no new ticket, because a later task may wait for its entry slots. See journal/inspection-after-a-loss.md.
+func (r *reservation) yieldTurnDuring(inspect func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var yielding sync.WaitGroup
+	defer yielding.Wait()
+	defer cancel()
+	yielding.Go(func() {
+		if concurrent.Sleep(ctx, queueTimeout) != nil || r.dispatchTicket.waitForPredecessor(ctx) != nil ||
+			r.yieldSlots.Acquire(ctx, 1) != nil {
+			return
+		}
+		defer r.yieldSlots.Release(1)
+		r.dispatchTicket.release()
+		if r.isInBacklog {
+			r.isInBacklog = false
+			work := workload{bytes: r.countUndispatchedBytes()}
+			r.backlogRelease.Do(func() { work.segmentCount = 1 })
+			r.backlog.removeWork(work)
+		}
+		<-ctx.Done()
+	})
+	inspect()
 }
 
 // waitForDispatch blocks until the task may start its first chunk, ctx ends, or the backlog removes

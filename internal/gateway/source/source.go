@@ -72,6 +72,8 @@ type Source struct {
 	compressor *chunk.Compressor
 	readers    *readerPool
 	entrySlots *semaphore.Weighted
+	// yieldSlots counts the transfers that inspect their destinations after they have yielded their dispatch turn.
+	yieldSlots *semaphore.Weighted
 	// Transfers reserve entry slots in task order. Those with the same demand mask also start their chunks in that
 	// order, for which dispatchOrders maps that mask to a *ticketQueue.
 	reservationOrder        ticketQueue
@@ -106,6 +108,7 @@ func New(config Config) *Source {
 		historyJob: history.DescribeJob(config.JobID, spec),
 		readers:    newReaderPool(backend.CountReaders(spec.GetSource().GetUrl())),
 		entrySlots: semaphore.NewWeighted(max(int64(config.MemoryLimit/entryBytes), minOpenEntryCount)),
+		yieldSlots: semaphore.NewWeighted(maxYieldedTaskCount),
 		streams:    newStreamPool(),
 		backlog:    newBacklog(layout.ChunkBytes, config.RequestReport),
 	}

@@ -230,9 +230,12 @@ func (t *Transfer) readSegment(ctx context.Context) (segment manifest.Segment, e
 // inspectDestinations adopts the objects that the destinations may already hold, and returns their staged parts.
 func (t *Transfer) inspectDestinations(ctx context.Context, isRetry bool) (staged compare.StagedParts, err error) {
 	startTime := time.Now()
+	switch {
+	case t.mayHaveStarted && !isRetry:
+		t.reservation.yieldTurnDuring(func() { staged, err = t.reconcileEntries(ctx) })
 	// Staged parts outlive a pass, and a listing does not look for them.
-	if isRetry || t.mayHaveStarted || t.stage.PublishLast && slices.ContainsFunc(t.tracker.entries, mayBeKept) ||
-		t.token.GetPass().GetNumber() > 1 && slices.ContainsFunc(t.tracker.entries, t.needsParts) {
+	case isRetry || t.stage.PublishLast && slices.ContainsFunc(t.tracker.entries, mayBeKept) ||
+		t.token.GetPass().GetNumber() > 1 && slices.ContainsFunc(t.tracker.entries, t.needsParts):
 		staged, err = t.reconcileEntries(ctx)
 	}
 	if !isRetry {
