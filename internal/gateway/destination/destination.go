@@ -59,6 +59,7 @@ type Destination struct {
 	policy            compare.Policy
 	tokens            tokenValidator
 	memory            *semaphore.Weighted
+	writeSlots        writeSlots
 	writers           *writerProvider
 	intents           *receipt.IntentLog
 	streams           streamTable
@@ -113,9 +114,10 @@ func New(config Config) (*Destination, error) {
 		return nil, err
 	}
 	d := &Destination{
-		config: config,
-		policy: policy,
-		memory: semaphore.NewWeighted(int64(config.MemoryLimit)),
+		config:     config,
+		policy:     policy,
+		memory:     semaphore.NewWeighted(int64(config.MemoryLimit)),
+		writeSlots: newWriteSlots(config.getLocation().GetUrl(), config.MemoryLimit),
 	}
 	d.writers = &writerProvider{
 		destinationLocker: destinationLocker{config: config, origin: describeOrigin(config)},
@@ -252,7 +254,7 @@ func (d *Destination) putObjects(
 			return results[i].Err
 		}
 	}
-	written, err := writer.PutObjects(ctx, admitted)
+	written, err := d.writeSlots.putObjects(ctx, writer, admitted)
 	if err != nil {
 		return err
 	}

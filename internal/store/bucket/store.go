@@ -236,8 +236,7 @@ func (s *Store) Close() error {
 	return nil
 }
 
-// callConcurrency bounds the concurrent requests of one call.
-const callConcurrency = 256
+const callConcurrency = bucketusage.CallConcurrency
 
 // VisitConcurrently calls visit for each item, and returns the first error.
 func VisitConcurrently[T any](ctx context.Context, items []T, visit func(context.Context, T) error) error {

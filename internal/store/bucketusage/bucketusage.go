@@ -42,6 +42,9 @@ func EstimatePutUsage(objectCount, batchCount int64) store.Usage {
 	}
 }
 
+// CallConcurrency bounds the concurrent requests of one call of a bucket's method.
+const CallConcurrency = 256
+
 // DeletionConcurrency is the number of copies of one segment that a destination deletes at a time.
 const DeletionConcurrency = 64
 
