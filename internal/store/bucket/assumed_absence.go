@@ -16,10 +16,12 @@ const (
 	initialWriteSlotCount = 1024
 	// writesPerAddedSlot makes the slots grow by an eighth per round trip, up to store.MaxRequestConcurrency.
 	writesPerAddedSlot = 8
+	// minReadCount new keys are read after any existing one.
+	minReadCount = bucketusage.WritesPerWastedWrite * initialWriteSlotCount
 )
 
 // An absenceAssumption decides whether a writer takes a key for new without reading it. A wrong assumption wastes at
-// most one write per slot, and is not made again for bucketusage.WritesPerWastedWrite new keys per slot.
+// most one write per slot, and is not made again for bucketusage.WritesPerWastedWrite new keys per wasted write.
 type absenceAssumption struct {
 	// slots bounds the writes in flight.
 	slots      *semaphore.Weighted
@@ -53,7 +55,7 @@ func (a *absenceAssumption) newGate() gate {
 		wasSent.Store(true)
 		err := send()
 		if errors.Is(err, store.ErrChanged) {
-			a.recordExistingKey()
+			a.raiseReadCount(bucketusage.WritesPerWastedWrite)
 		}
 		return err
 	}
@@ -69,6 +71,14 @@ func (a *absenceAssumption) recordWrite() {
 
 func (a *absenceAssumption) recordAbsentKey() { a.remainingReadCount.Add(-1) }
 
-func (a *absenceAssumption) recordExistingKey() {
-	a.remainingReadCount.Store(bucketusage.WritesPerWastedWrite * countWriteSlots(a.writeCount.Load()))
+func (a *absenceAssumption) recordExistingKey() { a.raiseReadCount(0) }
+
+// raiseReadCount adds increment to remainingReadCount, which becomes at least minReadCount.
+func (a *absenceAssumption) raiseReadCount(increment int64) {
+	for {
+		count := a.remainingReadCount.Load()
+		if a.remainingReadCount.CompareAndSwap(count, max(count+increment, minReadCount)) {
+			return
+		}
+	}
 }
