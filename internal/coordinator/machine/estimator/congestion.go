@@ -19,6 +19,8 @@ const (
 	// The scale follows the mean of scaleWindowCount windows, if that differs from the plan by more than stepChange.
 	scaleWindowCount = 4
 	minScale         = 0.01
+	// Links that deliver metShare of a scaled plan may be held back by its pacing, so the scale rises by stepChange.
+	metShare = 0.99
 	// A link stands out of the congestion if it delivers less than outlierShare of what the job's mean would give it.
 	outlierShare = 0.3
 	// maxRampDuration is how long the connections of a plan that has more than doubled may take to settle.
@@ -72,9 +74,9 @@ func (c *congestion) applyWindow(o *Observation, w *timeWindow, endpointRegions 
 	hasBusyCPU, hasBusyRelay, hasOtherWait := summarizeWaits(w, endpointRegions)
 	source := w.regions[endpointRegions[0]]
 	hasTasks := source.idleVMCount*measuredVMsPerMissingVM <= source.vmCount
-	// Sources that idle at their limit on bytes in flight send in bursts, for which links wait too. A scaled plan would
-	// lower that limit further.
-	isOffered := hasTasks && source.inFlightWait <= idleShare*float64(source.vmCount)
+	// Sources that idle at their limit on bytes in flight, or wait for their CPUs, send in bursts, for which links wait
+	// too. A scaled plan would lower that limit further, and pace the large objects at the rate of the small ones.
+	isOffered := hasTasks && source.inFlightWait <= idleShare*float64(source.vmCount) && !source.isCPUBound()
 	c.isLoaded = (hasBusyLink && isOffered || hasBusyRelay && hasTasks) && !hasOtherWait
 	c.deliveredShare = float64(delivered / planned)
 	isCommon := c.isLoaded && plannedOnShortLinks >= commonPlanShare*planned
@@ -155,7 +157,9 @@ func (c *congestion) adaptScale() {
 		share += sample / scaleWindowCount
 	}
 	c.shares = nil
-	if share > 1-stepChange && share < 1+stepChange {
+	if share >= metShare {
+		share = max(share, 1+stepChange)
+	} else if share > 1-stepChange {
 		return
 	}
 	c.scale = max(c.scale*share, minScale)
