@@ -170,9 +170,12 @@ func RunScenario(events *scenario.Scenario, base *profile.Profile, options RunOp
 	return result, violation
 }
 
+// scheduleFailovers models a group of coordinators, whose terms lose no commit once one has verified its records.
 func scheduleFailovers(s *Simulator, interval time.Duration) {
 	const electionTime = 3 * time.Second
 	s.Schedule(interval, func() {
+		s.Flush()
+		s.HasExactRecords = s.HasExactRecords || s.Machine != nil && s.Machine.HasVerifiedRecords()
 		s.KillLeader(electionTime)
 		scheduleFailovers(s, interval)
 	})
