@@ -186,7 +186,9 @@ func (s *Store) readAndClose(fd int, object store.Object, read rangeRead) error 
 	}
 	waitForTimestampTick(&status)
 	waitForRunningWrite(fd, &status)
-	protectMappedPages(fd, &status, read)
+	if !s.describeFileSystem(s.locateFileSystem(object.Key), &status).isInMemory { // There, no page can be cleaned.
+		protectMappedPages(fd, &status, read)
+	}
 	readErr := read.readCheckedFile(fd, object)
 	if _, err := s.checkVersion(fd, object); err != nil {
 		return err
