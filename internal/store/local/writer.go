@@ -10,6 +10,7 @@ import (
 	"os"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
@@ -21,9 +22,10 @@ const (
 	ioConcurrency = 16
 	// maxIdleDirectories bounds the empty staging directories that a writer keeps for reuse.
 	// FinishJob removes them one by one.
-	maxIdleDirectories               = ioConcurrency
-	defaultFileMode      fs.FileMode = 0o644
-	defaultDirectoryMode fs.FileMode = 0o755
+	maxIdleDirectories                = ioConcurrency
+	maxBackgroundRemovals             = 128
+	defaultFileMode       fs.FileMode = 0o644
+	defaultDirectoryMode  fs.FileMode = 0o755
 )
 
 // Writer implements store.Writer. It resolves the path of its directory again for each file,
@@ -42,6 +44,10 @@ type Writer struct {
 	uploadShards    [uploadShardCount]uploadShard
 	// idleDirectories holds empty directories for batches, and idleSlotDirectories those without a slot.
 	idleDirectories, idleSlotDirectories chan string
+	// removals removes the empty directories that exceed those. ext4 may make each wait for a discard request.
+	removals errgroup.Group
+	// removeDirectory leaves what it cannot remove to FinishJob. Tests replace it.
+	removeDirectory func(directory string)
 }
 
 func newWriter(s *Store, directory *os.File, jobID, gatewayID string) *Writer {
@@ -58,6 +64,8 @@ func newWriter(s *Store, directory *os.File, jobID, gatewayID string) *Writer {
 		idleDirectories:     make(chan string, maxIdleDirectories),
 		idleSlotDirectories: make(chan string, maxIdleDirectories),
 	}
+	w.removals.SetLimit(maxBackgroundRemovals)
+	w.removeDirectory = func(directory string) { _ = s.usePath("remove", directory, s.removeStaged) }
 	for index := range w.uploadShards {
 		w.uploadShards[index].partSlots = semaphore.NewWeighted(partConcurrency)
 		w.uploadShards[index].detachSlot = semaphore.NewWeighted(1)
@@ -66,7 +74,7 @@ func newWriter(s *Store, directory *os.File, jobID, gatewayID string) *Writer {
 }
 
 // Close implements store.Writer.
-func (w *Writer) Close() error { return w.syncer.directory.Close() }
+func (w *Writer) Close() error { return errors.Join(w.removals.Wait(), w.syncer.directory.Close()) }
 
 func runWithSlot(ctx context.Context, slots *semaphore.Weighted, operation func() error) error {
 	if err := slots.Acquire(ctx, 1); err != nil {
@@ -90,14 +98,20 @@ func (w *Writer) useStagingDirectory(idleDirectories chan string, use func(direc
 			return err
 		}
 	}
-	if err = use(directory); err == nil {
+	if err = use(directory); err == nil && idleDirectories != nil {
 		select {
 		case idleDirectories <- directory:
 			return nil
 		default:
 		}
+		if w.removals.TryGo(func() error {
+			w.removeDirectory(directory)
+			return nil
+		}) {
+			return nil
+		}
 	}
-	_ = w.store.usePath("remove", directory, w.store.removeStaged) // FinishJob removes what remains.
+	w.removeDirectory(directory)
 	return err
 }
 
