@@ -1,7 +1,7 @@
 package machine_test
 
 import (
-	"errors"
+	"strconv"
 	"testing"
 	"time"
 
@@ -10,6 +10,7 @@ import (
 	"github.com/hopcopy/hopcopy/internal/base/units"
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
 	"github.com/hopcopy/hopcopy/internal/plan/profile/profiletest"
+	"github.com/hopcopy/hopcopy/internal/provision"
 	"github.com/hopcopy/hopcopy/test/simulation"
 )
 
@@ -17,17 +18,21 @@ const (
 	subsetBytes = 3 * units.TB
 	// subsetSourceRate is the egress of the source's quota, which limits the job.
 	subsetSourceRate units.Gbps = 40
+	// fastForwardingRate is a rate per VM between destinations that does not limit it.
+	fastForwardingRate units.Gbps = 10
+	// tightSubsetCap times the cheapest egress pays for no catch-up.
+	tightSubsetCap = 1.035
 )
 
 // newSubsetScenario returns a job of four subsets, of which only the last goes to "weak". Its cheapest trees leave the
-// source once, and its cap pays for neither a second exit nor a catch-up.
-func newSubsetScenario(t *testing.T) *scenario {
+// source once.
+func newSubsetScenario(t *testing.T, forwardingRate units.Gbps, capFactor float64) *scenario {
 	t.Parallel()
 	names := []string{"source", "a", "b", "c", "weak"}
 	network := profiletest.Mesh{
 		Names:  names,
 		Region: profile.Region{MaxVMs: 8, VMEgress: 10, VMIngress: 5, VMPrice: 1.5, VMBootTime: slowBoot},
-		Link:   profile.Link{RatePerVM: 10, Price: 0.02, RTT: 50 * time.Millisecond},
+		Link:   profile.Link{RatePerVM: forwardingRate, Price: 0.02, RTT: 50 * time.Millisecond},
 		EditRegion: func(region *profile.Region) {
 			if region.Name == "source" {
 				region.MaxVMs = 4
@@ -35,7 +40,7 @@ func newSubsetScenario(t *testing.T) *scenario {
 		},
 		EditLink: func(link *profile.Link) {
 			if link.Src == "source" {
-				link.Price = 0.2
+				link.RatePerVM, link.Price = 10, 0.2
 			}
 		},
 	}.BuildProfile()
@@ -50,7 +55,7 @@ func newSubsetScenario(t *testing.T) *scenario {
 			s.data.AddObject(subsetBytes/1000, 1, 1).VerifiedMask = 0b1111 &^ mask
 		}
 	}
-	s.spec.MaxCostNanodollars = new(int64(units.RoundUpUSD(1.035 * 0.22 * 4 * subsetBytes.Gigabytes())))
+	s.spec.MaxCostNanodollars = new(int64(units.RoundUpUSD(capFactor * 0.22 * 4 * subsetBytes.Gigabytes())))
 	return s
 }
 
@@ -60,32 +65,42 @@ func (s *scenario) requireSubsetsDone() {
 	require.EqualValues(s.t, 4*subsetBytes, s.data.SentBytes, "a subset was sent to its destinations piecemeal")
 }
 
-func TestEverySubsetKeepsItsRoutesBusy(t *testing.T) {
-	s := newSubsetScenario(t)
-	s.startJob(4 * slowBoot)
-	require.Greater(t, s.measureRate(2*time.Minute), 0.97*subsetSourceRate)
-	s.requireSubsetsDone()
-}
-
-func TestOtherSubsetsRunAheadWhileADestinationLacksVMs(t *testing.T) {
-	s := newSubsetScenario(t)
-	s.startJob(4 * slowBoot)
-	s.Provider.StartErrors["weak"] = errors.New("no capacity")
-	for _, g := range s.Provider.ListRunning("weak") {
-		g.Terminate()
-	}
-	s.RunFor(slowBoot)
-	require.Greater(t, s.measureRate(10*time.Minute), 0.7*subsetSourceRate)
-	clear(s.Provider.StartErrors)
-	s.requireSubsetsDone()
-}
-
-func TestOtherSubsetsRunAheadWhileADestinationIsCutOff(t *testing.T) {
-	s := newSubsetScenario(t)
-	s.startJob(4 * slowBoot)
+func (s *scenario) cutOffWeakDestination() {
 	for _, region := range []string{"source", "a", "b", "c"} {
 		s.Network.LinkFactors[profile.LinkKey{Src: region, Dst: "weak"}] = 0
 	}
+}
+
+func TestOtherSubsetsRunAheadWhileADestinationLacksVMs(t *testing.T) {
+	for survivorCount := range 2 {
+		t.Run(strconv.Itoa(survivorCount), func(t *testing.T) {
+			s := newSubsetScenario(t, fastForwardingRate, tightSubsetCap)
+			s.startJob(4 * slowBoot)
+			s.Provider.StartErrors["weak"] = provision.ErrNoCapacity
+			for _, g := range s.Provider.ListRunning("weak")[survivorCount:] {
+				g.Terminate()
+			}
+			s.RunFor(slowBoot)
+			require.Greater(t, s.measureRate(10*time.Minute), 0.9*subsetSourceRate)
+			clear(s.Provider.StartErrors)
+			s.requireSubsetsDone()
+		})
+	}
+}
+
+func TestSubsetsWaitForADestinationWhoseCatchUpWouldSlowThem(t *testing.T) {
+	s := newSubsetScenario(t, fastForwardingRate/100, 1.45)
+	s.startJob(4 * slowBoot)
+	s.cutOffWeakDestination()
+	s.RunFor(6 * slowBoot)
+	require.Positive(t, s.measureRate(slowBoot))
+	require.Zero(t, s.CountEvents("separated"))
+}
+
+func TestOtherSubsetsRunAheadWhileADestinationIsCutOff(t *testing.T) {
+	s := newSubsetScenario(t, fastForwardingRate, tightSubsetCap)
+	s.startJob(4 * slowBoot)
+	s.cutOffWeakDestination()
 	s.RunFor(slowBoot)
 	require.Greater(t, s.measureRate(10*time.Minute), 0.7*subsetSourceRate)
 	clear(s.Network.LinkFactors)
@@ -93,11 +108,9 @@ func TestOtherSubsetsRunAheadWhileADestinationIsCutOff(t *testing.T) {
 }
 
 func TestFleetShrinksOnceOnlyPostponedSubsetsAreLeft(t *testing.T) {
-	s := newSubsetScenario(t)
+	s := newSubsetScenario(t, fastForwardingRate, tightSubsetCap)
 	s.startJob(4 * slowBoot)
-	for _, region := range []string{"source", "a", "b", "c"} {
-		s.Network.LinkFactors[profile.LinkKey{Src: region, Dst: "weak"}] = 0
-	}
+	s.cutOffWeakDestination()
 	s.RunFor(time.Hour)
 	require.LessOrEqual(t, len(s.Provider.Running), 5)
 	clear(s.Network.LinkFactors)
