@@ -97,6 +97,8 @@ type lister struct {
 	codec         pageCodec
 	bufferedBytes int
 	requestCount  int
+	// hasFoundEnd means that a range has reached the end of the listing.
+	hasFoundEnd bool
 	// windowBytes grows only while the consumer waits, so a slow consumer keeps it small.
 	windowBytes int
 	// emittedNames holds the last name of each of the latest emitted pages.
@@ -290,6 +292,7 @@ func (l *lister) addPage(result pageResult) error {
 		r.lastName = result.lastName
 		r.isExhausted = r.isExhausted || r.lastName > l.LastName
 	}
+	l.hasFoundEnd = l.hasFoundEnd || r.isExhausted
 	isEmpty := r.firstName > r.bound || r.firstName == "" && r.isExhausted
 	if isFirstPage && isEmpty && index > 0 {
 		l.ranges = slices.Delete(l.ranges, index, index+1)

@@ -30,7 +30,7 @@ func (l *lister) splitRange(index int) {
 	}
 	// A range that keeps the consumer waiting for long is divided more finely than the emitted pages suggest.
 	stride, isDense := l.stride, r.pageCount >= l.rangePageCount
-	if index == 0 && r.pageCount >= minRangePageCount/2 && len(r.pages) <= 1 {
+	if index == 0 && r.pageCount >= minRangePageCount/2 && len(r.pages) <= 1 || l.isInTail(r) {
 		stride, isDense = measureStride(l.emittedNames, minRangePageCount/2), false
 	}
 	for previous, count := r.lastName, 0; count < maxSplitCount; count++ {
@@ -50,6 +50,13 @@ func (l *lister) splitRange(index int) {
 			return
 		}
 	}
+}
+
+// isInTail reports whether r delays the end of the listing: no further range opens after the last name, so the request
+// slots stay free while the open ranges continue in sequence. See journal/large-fleet.md.
+func (l *lister) isInTail(r *keyRange) bool {
+	return l.hasFoundEnd && r.pageCount >= minRangePageCount/4 && l.requestCount < l.Concurrency/2 &&
+		l.Budget.measureUse() < maxGuessBudgetUse
 }
 
 // recordPageEnd takes the last name of each emitted page.
