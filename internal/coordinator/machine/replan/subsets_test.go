@@ -15,7 +15,8 @@ func TestPriceOfTheRemainingWorkFollowsItsSubsets(t *testing.T) {
 		ByMask: map[uint32]solver.DemandPrice{0b01: {Cost: 0.2}, 0b11: {Cost: 0.6}}, Mean: solver.DemandPrice{Cost: 0.4},
 	}}
 	work := Work{Demands: []*wire.Demand{
-		{DestinationMask: 0b01, Payload: &wire.Volume{Bytes: 300}}, {DestinationMask: 0b11, Payload: &wire.Volume{Bytes: 100}},
+		{DestinationMask: 0b01, Payload: &wire.Volume{Bytes: 300}},
+		{DestinationMask: 0b11, Payload: &wire.Volume{Bytes: 100}},
 	}}
 	prices := planner.PriceWork(work)
 	require.InDelta(t, 0.32, float64(prices.Planned), 1e-9)
