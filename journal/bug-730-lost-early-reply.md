@@ -13,6 +13,9 @@ write gets a reset. Without any proxy, 30 duplicate writes of 8 MiB had 37 to 48
 That covers each provider and status. The tests' proxies had the same defect, and turned the server's reply into a 502 or a reset, so they use it too.
 The test of a conflict has its released form again.
 
+The first version waited without a limit. A tester showed that one reset behind `HTTPS_PROXY` then hung a job for good: package http puts a `tls.Conn` on top,
+whose `Close` writes an alert first. The wait now ends after 1 s (`TestFailedWriteReturnsWithoutClose`).
+
 | Other option | Why not |
 |---|---|
 | `Expect: 100-continue` | A round trip more per write, and only servers that decide before they send the 100 gain |

@@ -3,9 +3,13 @@ package socketio
 import (
 	"net"
 	"sync"
+	"time"
 )
 
-// DeferWriteErrors returns a connection whose failed Write returns only after Close. It is for an http.Transport,
+// maxWriteErrorDelay ends the wait of a writer that closes the connection itself, as a tls.Conn on top of it does.
+const maxWriteErrorDelay = time.Second
+
+// DeferWriteErrors returns a connection whose failed Write waits for Close. It is for an http.Transport,
 // which closes a connection once it has read a reply or an error. A server that rejects a request before it has read
 // the body resets the connection, and the transport would otherwise discard the reply because of the write error.
 func DeferWriteErrors(conn net.Conn) net.Conn {
@@ -22,7 +26,10 @@ type deferringConn struct {
 func (c *deferringConn) Write(data []byte) (int, error) {
 	writtenBytes, err := c.Conn.Write(data)
 	if err != nil {
-		<-c.closed
+		select {
+		case <-c.closed:
+		case <-time.After(maxWriteErrorDelay):
+		}
 	}
 	return writtenBytes, err
 }
