@@ -29,7 +29,6 @@ import (
 var (
 	sourceVMsFlag = flag.Int("source-vms", 0, "source VMs of TestChosenFaultSequence, which has six times as many in all")
 	bootFlag      = flag.Duration("boot", 0, "boot time of a VM in TestChosenFaultSequence")
-	silenceFlag   = flag.Duration("silence", 0, "time for which a gateway that dies in TestChosenFaultSequence is silent")
 )
 
 // leaderChangeTime is what three coordinators need to replace a dead leader.
@@ -43,9 +42,7 @@ type faultSequence struct {
 	objectBytes   units.Bytes
 	// duration is that of the dataset at the source's limit.
 	duration, bootTime time.Duration
-	// silenceTime passes before the peers of a dead gateway see its connections close, and its VM can be stopped.
-	silenceTime time.Duration
-	seed        uint64
+	seed               uint64
 }
 
 type faultSequenceRun struct {
@@ -119,7 +116,6 @@ func (r *faultSequenceRun) killQuarter() {
 		return strings.Compare(a.Launch.GetRegion(), b.Launch.GetRegion())
 	})
 	for _, index := range r.random.Perm(len(running))[:len(running)/4] {
-		running[index].Host.Isolate(r.silenceTime)
 		running[index].Crash()
 	}
 }
@@ -203,6 +199,6 @@ func TestChosenFaultSequence(t *testing.T) {
 	}
 	runFaultSequence(t, faultSequence{
 		sourceVMCount: *sourceVMsFlag, vmRate: units.Gbps(*rateFlag), objectBytes: units.Bytes(*sizeFlag),
-		duration: units.ConvertSeconds(*secondsFlag), bootTime: *bootFlag, silenceTime: *silenceFlag, seed: *seedFlag,
+		duration: units.ConvertSeconds(*secondsFlag), bootTime: *bootFlag, seed: *seedFlag,
 	})
 }
