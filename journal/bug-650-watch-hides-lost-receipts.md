@@ -14,5 +14,6 @@
 | Save the marker's counts | Chosen |
 
 - **Limit.** A file that is lost while the root has no marker goes unnoticed if its run is newer than the last marker, or if a merge of later runs precedes the next marker.
+  A job for the whole root with a filter still resets the counts.
 - **Cost.** Per job for some directories: one listing, one write, one deletion and a few reads. `verify` reports a loss until a job for the whole root has run, even if a `--directory` job has replaced those receipts.
 - **Test.** `TestMarkerShowsLostReceiptsUntilAJobForTheWholeRoot`.

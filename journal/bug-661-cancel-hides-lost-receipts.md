@@ -8,11 +8,7 @@
   so that no crash leaves both.
 - **Cost.** A job for the whole root makes two more reads for each gateway and one deletion, which overlap other requests. If the root has a marker, a listing of the receipt files and a write precede its first change.
 - **Tests.** `TestMarkerShowsLostReceiptsAfterACanceledJob`, `TestSavedFileCountsEndWithAJobForTheWholeRoot`.
-
-## A job that filters or defers keys
-
-Such a job for the whole root still discarded the saved counts. Its marker now keeps the lost runs, unless it has deferred no key and every delivery record of the root has its filter.
-
-- **Rejected.** Requiring a job without a filter: a partner with a standing filter could never end the loss. Comparing only with the last marker's filter: the second run of the filtered job would hide it.
-- **Cost.** One read before the marker of such a job. After a loss, a filtered job also reads the summaries of the root's deliveries. If the filter has ever changed, the loss shows until someone accepts it.
-- **Tests.** `TestMarkerShowsLostReceiptsAfterAJobThatFiltersOrDefersKeys`, `TestJobWithTheFilterOfAllEarlierJobsEndsALossOfReceipts`.
+- **Open.** A job for the whole root that filters or defers keys still discards the saved counts. It has a script.
+- **A failed attempt at that,** be2d632a: the marker kept the lost runs unless the job had deferred no key and every delivery record had its filter. A tester showed that a standing
+  `--complete-only` delivery could then never end a loss, that [bug 720](bug-720-merged-runs-count-as-lost.md)'s false loss became permanent under a filter, and that lost delivery records still hid a loss.
+  It was reverted, because the first two need no fault or have no remedy in plain use. Fix 720 first.

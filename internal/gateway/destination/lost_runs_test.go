@@ -77,29 +77,3 @@ func TestSavedFileCountsEndWithAJobForTheWholeRoot(t *testing.T) {
 	require.NoError(t, os.Remove(f.locateMarker(""))) // Otherwise the next job replaces the saved counts.
 	require.Empty(t, f.completeJob(run1, "").readMarker().LostRuns)
 }
-
-func TestMarkerShowsLostReceiptsAfterAJobThatFiltersOrDefersKeys(t *testing.T) {
-	f := &treeFixture{t: t, root: t.TempDir()}
-	expected := []string{f.loseReceiptFile()}
-	for range 2 {
-		marker := f.completeJob(treeJob{include: "run1/**"}, "").readMarker()
-		require.Equal(t, expected, marker.LostRuns)
-		require.Equal(t, 1, marker.ReceiptFileCounts[expected[0]])
-	}
-	deferring := f.runJob(treeJob{}, "", &wire.FinishTask{Complete: true, HasDeferrals: true})
-	require.Equal(t, expected, deferring.readMarker().LostRuns)
-	require.Empty(t, f.completeJob(treeJob{}, "").readMarker().LostRuns)
-}
-
-func TestJobWithTheFilterOfAllEarlierJobsEndsALossOfReceipts(t *testing.T) {
-	const lostRun = "receipts/0000000000000000001-000000-a-1.1"
-	f, filtered := &treeFixture{t: t, root: t.TempDir()}, treeJob{include: "run1/**"}
-	g := f.startJob(filtered)
-	g.writeObject("run1/key")
-	pass := &wire.Pass{Number: 1, StartUnixNanos: 1}
-	g.writeReceiptFile(pass, 0, "run1/", 1)
-	require.NoError(t, g.FinishJob(t.Context(), pass, &wire.FinishTask{Complete: true}))
-	require.Contains(t, g.readMarker().ReceiptFileCounts, lostRun)
-	require.NoError(t, g.target.DeleteMetadata(t.Context(), lostRun))
-	require.NotContains(t, f.completeJob(filtered, "").readMarker().ReceiptFileCounts, lostRun)
-}

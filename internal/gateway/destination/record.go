@@ -193,12 +193,6 @@ func (f *finisher) recordCompletion(ctx context.Context) error {
 	delivery := receipt.Delivery{Origin: origin, StartTime: f.owner.ClaimTime, EndTime: time.Now().UTC()}
 	// The search changes table, so these precede it.
 	recordWriter, fileCounts := table.NewRecordWriter(origin.JobID), f.countReceiptFiles(table)
-	var lostRuns map[string]int
-	if f.writers.isWholeRoot() {
-		if lostRuns, err = receipt.FindUnrepairedRuns(ctx, table, origin, f.getCoverage()); err != nil {
-			return err
-		}
-	}
 	var search, release, writes errgroup.Group
 	defer func() { _, _ = search.Wait(), release.Wait() }() // deleteClaim repeats a failed preparation.
 	search.Go(func() error { return table.FindRetiredRanges(ctx) })
@@ -209,7 +203,7 @@ func (f *finisher) recordCompletion(ctx context.Context) error {
 		return err
 	}
 	writes.Go(func() error { return f.writeSummary(ctx, &delivery) })
-	if f.writers.isWholeRoot() && len(lostRuns) == 0 { // A repeated task needs the counts of lostRuns again.
+	if f.writers.isWholeRoot() {
 		writes.Go(func() error { return receipt.DeleteSavedCounts(ctx, f.writer.Writer) })
 	}
 	if f.state.Compaction != nil {
@@ -239,7 +233,6 @@ func (f *finisher) recordCompletion(ctx context.Context) error {
 		DeliversOnce: f.policy.DeliversOnce, DeliveryDigest: delivery.Digest, Unfinished: unfinished,
 		ReceiptFileCounts: fileCounts,
 	}
-	f.completion.AddLostRuns(lostRuns)
 	// The marker is staged during those writes, and appears after them.
 	err = receipt.WriteCompletion(ctx, f.writer.Writer, *f.completion, writes.Wait)
 	return cmp.Or(writes.Wait(), err)

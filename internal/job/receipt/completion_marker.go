@@ -31,7 +31,7 @@ type Marker struct {
 	DeliveryDigest string `json:"delivery_digest,omitempty"`
 	// ReceiptFileCounts holds the number of files in each run of receipts, by directory.
 	ReceiptFileCounts map[string]int `json:"receipt_files,omitempty"`
-	// LostRuns names those of them that already had fewer files, which no job for only some keys can replace.
+	// LostRuns names those of them that already had fewer files, which no job for some directories can replace.
 	LostRuns []string `json:"lost_runs,omitempty"`
 	// Unfinished names the earlier jobs that left part of another source or selection in the destination.
 	Unfinished []Origin `json:"unfinished_deliveries,omitempty"`

@@ -1,13 +1,12 @@
 package receipt
 
-// A job cannot replace the lost receipts of keys that it does not compare. So its marker keeps the evidence of the loss
-// that the previous marker had, until a job for the whole root has compared all delivered keys.
+// A job for some directories cannot replace the lost receipts of other keys. So its marker keeps the evidence of the loss
+// that the previous marker had, until a job for the whole root has compared all keys.
 
 import (
 	"cmp"
 	"context"
 	"maps"
-	"path"
 	"slices"
 
 	"github.com/hopcopy/hopcopy/internal/base/pipeline"
@@ -92,49 +91,13 @@ func WriteSharedMarker(ctx context.Context, writer store.MetadataWriter, marker 
 	if saved == nil {
 		return WriteMarker(ctx, writer, marker)
 	}
-	marker.AddLostRuns(saved.findLostRuns(table))
+	lost := saved.findLostRuns(table)
+	maps.Copy(marker.ReceiptFileCounts, lost)
+	marker.LostRuns = slices.Sorted(maps.Keys(lost))
 	if err := WriteMarker(ctx, writer, marker); err != nil {
 		return err
 	}
 	return DeleteSavedCounts(ctx, writer)
-}
-
-// AddLostRuns takes the expected file count of each run that has lost a file.
-func (m *Marker) AddLostRuns(lost map[string]int) {
-	maps.Copy(m.ReceiptFileCounts, lost)
-	m.LostRuns = slices.Sorted(maps.Keys(lost))
-}
-
-// FindUnrepairedRuns returns the expected file counts of the lost runs, unless the completed job for the whole root has
-// compared every key that they may have had. table has the root's runs.
-func FindUnrepairedRuns(ctx context.Context, table *Table, completed Origin, coverage Coverage,
-) (map[string]int, error) {
-	if completed.SelectionID == "" && coverage == CoversAllKeys {
-		return nil, nil
-	}
-	saved, err := readDocument[savedFileCounts](ctx, table.destination, savedCountsName)
-	if isUndecodable(err) {
-		return nil, nil
-	} else if saved == nil {
-		return nil, err
-	}
-	lost := saved.findLostRuns(table)
-	if len(lost) == 0 || coverage != CoversAllKeys {
-		return lost, nil
-	}
-	summaryNames := listNames(table.destination, deliveryDirectory,
-		func(name string) bool { return path.Base(name) == summaryFileName })
-	deliveries := pipeline.Map(summaryNames, checkConcurrency, func(ctx context.Context, name string) (*Delivery, error) {
-		return readDocument[Delivery](ctx, table.destination, name)
-	})
-	for delivery, err := range deliveries.Iterate(ctx) {
-		if isUndecodable(err) || delivery != nil && delivery.SelectionID != completed.SelectionID {
-			return lost, nil
-		} else if err != nil {
-			return nil, err
-		}
-	}
-	return nil, ctx.Err()
 }
 
 // DeleteSavedCounts requires that a marker has the counts, or that a job for the whole root has compared all keys.
