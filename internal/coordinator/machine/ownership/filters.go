@@ -102,7 +102,11 @@ func (r *Recipients) findLaterRestriction(c *recipient) *delivery {
 	if c.previous == nil || c.previous.filter.IsRestricted() {
 		return nil
 	}
-	last := r.findLast(c.getPartnerScope(), c.hasRelatedSource)
+	isRelated := c.hasRelatedSource
+	if c.previous.sourceURL == c.sourceURL { // A source that is delivered again is not a run of a series.
+		isRelated = c.hasNestedSource
+	}
+	last := r.findLast(c.getPartnerScope(), isRelated)
 	if last == nil || !last.filter.IsRestricted() || !last.getTime().After(c.previous.getTime()) {
 		return nil
 	}

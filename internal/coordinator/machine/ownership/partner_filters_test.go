@@ -318,7 +318,8 @@ func TestOutdatedFileDoesNotContinueAPartnersFormerUnrestrictedDelivery(t *testi
 	})
 	requireVerdicts(t, "from=runs/41 a:D/41:**; from=runs/42 a:I/42:-S2/,**",
 		map[string]string{"from=runs/43 a:D/43:**": movedPartnerText, "from=runs/43 a:I/43:-S2/,**": ""})
-	// Two standing deliveries need two names.
+	require.NoError(t, newRecipientFixture("from=study1 a:D:**; from=study2 a:I:-S2/,**").checkJob("from=study1 a:D:**"))
+	// Two standing deliveries of one source need two names.
 	requireVerdicts(t, history+"; second:D:**; a:I:-S2/,**", map[string]string{"second:D:**": "", "a:I:-S2/,**": ""})
 }
 
