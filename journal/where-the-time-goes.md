@@ -19,7 +19,8 @@ A fifth: do the sender's record, ownership by range and the longer grants slow t
 Both depend on round trips to a work store and to coordinators that share no cores with 56 gateways. The cluster is that of the first question.
 
 A sixth: where does the time go with all 90 million objects, between buckets, with three gateways and the leader killed, under a binding cap? At about 450 µs of CPU time per object
-in the gateways alone, 32 cores would need over 20 minutes and hide every wait. The cluster is that of the first question, with eight cores per endpoint gateway and six machines for the buckets' state.
+in the gateways alone, 32 cores would need over 20 minutes and hide every wait. The cluster is that of the first question, with eight cores per endpoint gateway and seven machines for the buckets' state.
+A seventh: what does each change that followed gain by itself? Each shows only at over 10,000 objects a second per gateway, which needs about eight cores for each of nine gateways.
 
 ## Method
 

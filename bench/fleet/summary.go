@@ -97,7 +97,7 @@ func (r *run) findPhaseEnds(m *machine) map[string]float64 {
 			if line.Counters == nil {
 				ends[line.Kind+" tasks"] = max(ends[line.Kind+" tasks"], elapsed)
 			} else if movedBytes := countMovedBytes(line.Counters); movedBytes > previousBytes {
-				if ends["first chunk"] == 0 {
+				if ends["first chunk"] == 0 || elapsed < ends["first chunk"] {
 					ends["first chunk"] = elapsed
 				}
 				ends["last chunk"], previousBytes = max(ends["last chunk"], elapsed), movedBytes

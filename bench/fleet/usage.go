@@ -14,7 +14,8 @@ import (
 // The first five shares are of a machine's cores. The waits are shares of the time for which its gateways ran.
 var usageColumns = []string{
 	"hopcopy %", "bucket server %", "kernel and other %", "disk %", "stolen %",
-	"waits for link %", "credit %", "store %", "CPU %", "money %", "GB", "CPU-s/GB", "peak MB", "descriptors",
+	"waits for link %", "credit %", "store %", "CPU %", "money %", "in-flight limit %",
+	"GB", "CPU-s/GB", "peak MB", "descriptors",
 }
 
 // measureUsage returns the values of usageColumns for m, from the job's start until end.
@@ -64,6 +65,7 @@ func addGatewayUsage(usage map[string]float64, traces [][]traceLine, end time.Ti
 		waitNanos["store %"] += times.GetStoreNanos()
 		waitNanos["CPU %"] += times.GetCpuNanos()
 		waitNanos["money %"] += times.GetMoneyNanos()
+		waitNanos["in-flight limit %"] += times.GetInFlightNanos()
 		uptimeNanos += latest.GetUptimeNanos()
 		usage["GB"] += float64(countMovedBytes(latest)) / 1e9
 	}
