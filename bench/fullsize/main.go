@@ -68,6 +68,7 @@ var (
 	stopTime         = flag.Duration("stop-after", 0, "end each run at this virtual time, as for a CPU profile")
 	step             = flag.Duration("step", 100*time.Millisecond,
 		"resolution of virtual time. A longer one is faster, and delays control")
+	copyStep       = flag.Duration("copy-step", 0, "replaces --step from admission until the last 15 minutes")
 	cpuProfilePath = flag.String("cpu-profile", "", "file to write a CPU profile to")
 )
 
@@ -97,6 +98,8 @@ func runCommand() error {
 		return fmt.Errorf("--destinations is %d, expected 1 to %d", *destinationCount, solver.MaxDestinations)
 	case *step <= 0 || *step > simulation.MaxScenarioStep:
 		return fmt.Errorf("--step is %v, expected a positive duration of at most %v", *step, simulation.MaxScenarioStep)
+	case *copyStep < 0 || *copyStep > simulation.MaxScenarioStep:
+		return fmt.Errorf("--copy-step is %v, expected at most %v", *copyStep, simulation.MaxScenarioStep)
 	case *parallelism < 1 || !(*sizeGB > 0):
 		return fmt.Errorf("--parallel is %d and --size-gb is %v, expected positive values", *parallelism, *sizeGB)
 	}

@@ -121,7 +121,7 @@ func (r *report) simulateJob(network *profile.Profile) error {
 	if *hasFinalCheck {
 		options.CheckedKeysPerSecond = scenario.ComputeListingRate(*listingConcurrency)
 	}
-	options.Step = *step
+	options.Step, options.CopyStep = *step, *copyStep
 	options.KeysPerGB = *keysPerGB
 	if *hasLargeFaults {
 		options.FailoverInterval = units.ConvertSeconds(failoverShare * r.IdealSeconds)

@@ -21,8 +21,11 @@ const heuristicSolveTime = 1500 * time.Millisecond
 // MaxStep keeps the reports of a healthy gateway from being late.
 const MaxStep = 500 * time.Millisecond
 
-// MaxScenarioStep does the same with Conditions.DelaysOnlyDirectives.
-const MaxScenarioStep = time.Second
+// MaxScenarioStep keeps the coordinator from counting a step as its own freeze. Above 1.2 s, it counts as overloaded.
+const MaxScenarioStep = 2 * time.Second
+
+// fineTailDuration is the end of a job, in which the latency of control decides whether it pauses.
+const fineTailDuration = 15 * time.Minute
 
 // RunOptions vary how a scenario is run.
 type RunOptions struct {
@@ -39,6 +42,8 @@ type RunOptions struct {
 	Placement     Placement
 	// Step, if positive, replaces that of the realistic conditions. It must be at most MaxScenarioStep.
 	Step time.Duration
+	// CopyStep, if positive, replaces Step from admission until less than fineTailDuration of the job remains.
+	CopyStep time.Duration
 	// KeysPerGB, if positive, replaces scenario.KeysPerGB.
 	KeysPerGB float64
 	// CheckedKeysPerSecond, if positive, is the rate of one gateway's final check in a scenario without stores.
@@ -84,12 +89,8 @@ func RunScenario(events *scenario.Scenario, base *profile.Profile, options RunOp
 	if len(events.Destinations) > solver.MaxExactDestinations {
 		conditions.SolveTime = heuristicSolveTime
 	}
-	if options.Step > 0 {
-		// A real source requests work ahead by the latency of its leader, which is up to three steps.
-		conditions.BacklogTime = max(conditions.BacklogTime, 3*options.Step)
-		conditions.Step = options.Step
-		conditions.DelaysOnlyDirectives = options.Step > MaxStep
-	}
+	step := cmp.Or(options.Step, conditions.Step)
+	conditions.setStep(step)
 	if options.HasExactListings {
 		conditions.MaxListingAge = 0
 		conditions.EmptyListingRate = 0
@@ -144,6 +145,7 @@ func RunScenario(events *scenario.Scenario, base *profile.Profile, options RunOp
 	}
 	horizon := events.Horizon + options.LongOutage.Duration.Seconds()
 	for violation == nil && s.Jobs[id].State.IsActive() && s.Now.Sub(start).Seconds() < horizon {
+		s.Conditions.setStep(options.selectStep(s.Jobs[id], step))
 		replay.ApplyUntil(cloud, s.Now.Sub(start))
 		outage.applyStep(s, data, float64(data.SentBytes)/float64(size))
 		options.LongOutage.ApplyStep(s, s.Jobs[id])
@@ -168,6 +170,15 @@ func RunScenario(events *scenario.Scenario, base *profile.Profile, options RunOp
 	s.RunUntil(func() bool { return violation != nil || result.Job.State.IsActive() || len(s.Provider.Running) == 0 })
 	result.Invoice = s.Provider.ComputeInvoice(id)
 	return result, violation
+}
+
+func (o *RunOptions) selectStep(job *hopcopyv1.Job, step time.Duration) time.Duration {
+	isInTail := job.Diagnosis != nil && job.Diagnosis.RemainingSeconds != nil &&
+		job.Diagnosis.GetRemainingSeconds() < fineTailDuration.Seconds()
+	if o.CopyStep == 0 || job.State != hopcopyv1.JobState_JOB_STATE_RUNNING || isInTail {
+		return step
+	}
+	return o.CopyStep
 }
 
 // scheduleFailovers models a group of coordinators, whose terms lose no commit once one has verified its records.

@@ -17,6 +17,7 @@ import (
 const (
 	defaultTimeout    = 30 * time.Minute
 	printedEventCount = 40
+	realBacklogTime   = 300 * time.Millisecond
 )
 
 // Conditions are the properties of the simulated cloud that the machine is not told. The zero value of each
@@ -64,12 +65,20 @@ func NewRealisticConditions(coordinatorRegion string) Conditions {
 		InFlightTime:          2 * time.Second,
 		DetectionTime:         3 * time.Second,
 		RecoveryTime:          2 * time.Second,
-		BacklogTime:           300 * time.Millisecond,
+		BacklogTime:           realBacklogTime,
 		InspectionTime:        500 * time.Millisecond,
 		ProviderCallTime:      time.Second,
 		MaxListingAge:         scenario.MaxListingAge,
 		EmptyListingRate:      scenario.EmptyListingRate,
 	}
+}
+
+// setStep sets Step, and the conditions that make up for its length.
+func (c *Conditions) setStep(step time.Duration) {
+	c.Step = step
+	// A real source requests work ahead by the latency of its leader, which is up to three steps.
+	c.BacklogTime = max(realBacklogTime, 3*step)
+	c.DelaysOnlyDirectives = step > MaxStep
 }
 
 type timer struct {
