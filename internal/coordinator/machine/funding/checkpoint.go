@@ -33,6 +33,8 @@ const (
 	// The step pays for the VMs during stepLatencyFactor times that latency, or else the leases that wait for one limit
 	// record would need the next one by the time that it is durable.
 	stepLatencyFactor = 3
+	// While a commitment waits, it pays for all spend during that time, up to maxDeferredStepDuration.
+	maxDeferredStepDuration = 6 * time.Second
 	// A retry that backs off waits for the age of its summary divided by limitRecordBackoffDivisor.
 	limitRecordBackoffDivisor = 2
 	// waitingLimitRecordBackoffDivisor replaces it for a job that continues, or is done, once the limit record is written.
@@ -385,6 +387,10 @@ func (c *Checkpoint) chooseAmount(b *Budget, state hopcopyv1.JobState) (amount u
 	step = max(step, minStepCostRatio*c.limitRecordCharge.Cost,
 		observedRate.ComputeCost(stepSpendDuration)+b.VMRate.ComputeCost(max(stepVMDuration, stepLatencyFactor*c.latency)))
 	step = max(step, min(observedRate.ComputeCost(c.latency), b.Slack.Scale(stepSlackShare)))
+	if b.deferredCommitment > 0 {
+		// A shorter step would lower observedRate with each limit record, while the VMs spend the rest of the slack.
+		step = max(step, observedRate.ComputeCost(min(stepLatencyFactor*c.latency, maxDeferredStepDuration)))
+	}
 	// A loss of the replicated state forfeits the amount, and must leave the money that records the stop.
 	ceiling := c.cap
 	if b.IsAdmitted {
