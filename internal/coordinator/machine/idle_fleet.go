@@ -27,6 +27,8 @@ func (c *controller) isFleetIdle() bool {
 	if !j.outages.IsWaiting() {
 		waitTime = min(waitTime, j.outages.ComputeHangTime(j.cluster.clock.Now()))
 		minWaitTime = max(minWaitTime, minHangTime)
+	} else if j.record.Phase == phaseCopy && j.budget.VMRate.ComputeCost(waitTime) > j.budget.Slack {
+		minWaitTime = 0 // As long a wait again would pause the job, which costs more time than a boot.
 	}
 	if waitTime < minWaitTime {
 		return false
