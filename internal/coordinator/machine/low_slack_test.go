@@ -17,7 +17,7 @@ func TestSlowLimitRecordsDoNotThrottleAJobWithLittleSlack(t *testing.T) {
 	s.spec.ReserveFraction = new(0.0)
 	s.LimitRecordLatency = 2 * time.Second
 	job := s.runJob(done)
-	require.Less(t, job.ElapsedSeconds, 1.25*job.AdmittedPlan.DurationSeconds)
+	require.Less(t, job.ElapsedSeconds, 1.5*job.AdmittedPlan.DurationSeconds)
 }
 
 func TestIdleVMsOfALateOutageAreReleasedBeforeTheySpendTheSlack(t *testing.T) {

@@ -388,8 +388,8 @@ func (c *Checkpoint) chooseAmount(b *Budget, state hopcopyv1.JobState) (amount u
 		observedRate.ComputeCost(stepSpendDuration)+b.VMRate.ComputeCost(max(stepVMDuration, stepLatencyFactor*c.latency)))
 	step = max(step, min(observedRate.ComputeCost(c.latency), b.Slack.Scale(stepSlackShare)))
 	if b.deferredCommitment > 0 {
-		// A shorter step would lower observedRate with each limit record, while the VMs spend the rest of the slack.
-		step = max(step, observedRate.ComputeCost(min(stepLatencyFactor*c.latency, maxDeferredStepDuration)))
+		// A step that followed observedRate would shrink with each wait, while the VMs spend the rest of the slack.
+		step = max(step, b.steadyRate.ComputeCost(min(stepLatencyFactor*c.latency, maxDeferredStepDuration)))
 	}
 	// A loss of the replicated state forfeits the amount, and must leave the money that records the stop.
 	ceiling := c.cap
