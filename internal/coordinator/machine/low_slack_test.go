@@ -30,7 +30,22 @@ func TestIdleVMsOfALateOutageAreReleasedBeforeTheySpendTheSlack(t *testing.T) {
 	for _, region := range s.Profile.Regions {
 		s.Network.LinkFactors[profile.LinkKey{Src: "source", Dst: region.Name}] = 0
 	}
+	fleetSize := len(s.Provider.Running)
 	s.RunFor(4 * slowBoot)
-	clear(s.Network.LinkFactors)
-	s.requireEnd(done)
+	require.True(t, s.Jobs[s.id].State.IsActive(), s.FormatEvents())
+	require.Less(t, len(s.Provider.Running), fleetSize/2+1, s.FormatEvents())
+}
+
+func TestKnownBug521RequiredCostOmitsTheResendsOfRetries(t *testing.T) {
+	const size = 20 * units.GB
+	s := newScenario(t, size, 1.3)
+	s.Conditions.Step, s.Timeout = 100*time.Millisecond, time.Hour
+	s.spec.RetryForSeconds = new(1800.0)
+	s.startJob(0)
+	s.RunUntil(func() bool { return units.Bytes(s.data.SentBytes) > size/2 })
+	s.data.OutageMask = 0b110
+	require.NoError(t, s.Machine.ResumeJob(s.id, new(s.requireEnd(paused).RequiredCostNanodollars)))
+	s.RunFor(28 * time.Minute)
+	s.data.OutageMask = 0
+	require.Contains(t, s.requireEnd(paused).Reason, "does not fit the cap")
 }

@@ -36,6 +36,8 @@ const (
 	growthPerStall  = 0.5
 	maxGrowth       = 4
 	grownSlackShare = 0.25
+	// It also grows to balancePerStall of its planned spend for each stall, up to the preferred balance.
+	balancePerStall = 500 * time.Millisecond
 	// A grant is topped up below topUpThreshold, and recalled above recallThreshold, times the target balance.
 	topUpThreshold  = 0.75
 	recallThreshold = 4
@@ -137,7 +139,9 @@ func (g grant) computeTargetBalance(share float64) units.Money {
 		g.observedRate.ComputeCost(topUpLatency), allowance)
 	// Bursts and commit latencies that have blocked the gateway call for more.
 	growth := min(1+growthPerStall*g.CountStalls(), maxGrowth)
-	return policy.Clamp(slack.Scale(grownSlackShare), balance, balance.Scale(growth))
+	// Stalls lower observedRate and spend the slack on VM time, so a multiple of balance alone would shrink with them.
+	stalledSpend := min(preferred, g.rate.ComputeCost(time.Duration(g.CountStalls()*float64(balancePerStall))))
+	return policy.Clamp(slack.Scale(grownSlackShare), balance, max(balance.Scale(growth), stalledSpend))
 }
 
 // maintainBalance recalls the grant, or raises it by at most the gateway's shortfall plus maxTopUp.
