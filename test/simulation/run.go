@@ -150,6 +150,8 @@ func RunScenario(events *scenario.Scenario, base *profile.Profile, options RunOp
 		outage.applyStep(s, data, float64(data.SentBytes)/float64(size))
 		options.LongOutage.ApplyStep(s, s.Jobs[id])
 		s.Step()
+		// The terms of a group of coordinators lose no commit once one has verified its records.
+		s.HasExactRecords = s.HasExactRecords || s.Machine != nil && s.Machine.HasVerifiedRecords()
 		if firstMarker == nil && data.CompletedMask != 0 {
 			firstMarker = s.Jobs[id]
 		}
@@ -181,12 +183,9 @@ func (o *RunOptions) selectStep(job *hopcopyv1.Job, step time.Duration) time.Dur
 	return o.CopyStep
 }
 
-// scheduleFailovers models a group of coordinators, whose terms lose no commit once one has verified its records.
 func scheduleFailovers(s *Simulator, interval time.Duration) {
 	const electionTime = 3 * time.Second
 	s.Schedule(interval, func() {
-		s.Flush()
-		s.HasExactRecords = s.HasExactRecords || s.Machine != nil && s.Machine.HasVerifiedRecords()
 		s.KillLeader(electionTime)
 		scheduleFailovers(s, interval)
 	})
