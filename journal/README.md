@@ -9,7 +9,7 @@ Each `bug-NUMBER-*.md` file has one bug's symptom, cause and fix, and is not lis
 
 | Topic | Entries |
 |---|---|
-| Results and comparisons | [baseline](baseline.md), [cost-against-throughput](cost-against-throughput.md), [where-the-time-goes](where-the-time-goes.md), [release-comparison](release-comparison.md), [measurements-of-earlier-versions](measurements-of-earlier-versions.md), [measurements-c4617ce](measurements-c4617ce.md) |
+| Results and comparisons | [baseline](baseline.md), [cost-against-throughput](cost-against-throughput.md), [where-the-time-goes](where-the-time-goes.md), [large-fleet](large-fleet.md), [release-comparison](release-comparison.md), [measurements-of-earlier-versions](measurements-of-earlier-versions.md), [measurements-c4617ce](measurements-c4617ce.md) |
 | Planning and prices | [branch-and-price](branch-and-price.md), [many-destinations](many-destinations.md), [planning-reserve](planning-reserve.md), [floor-cost](floor-cost.md), [tight-cap](tight-cap.md), [volume-tiers](volume-tiers.md), [built-in-prices](built-in-prices.md), [billed-overhead](billed-overhead.md), [unknown-costs](unknown-costs.md), [quoted-time](quoted-time.md), [link-measurement](link-measurement.md), [residency](residency.md) |
 | The cap and the monthly budget | [spend-meter](spend-meter.md), [grant-sizing](grant-sizing.md), [spend-mark](spend-mark.md), [coordinator-upper-bounds](coordinator-upper-bounds.md), [untrusted-reports](untrusted-reports.md), [recorded-stops](recorded-stops.md), [required-cost-during-an-outage](required-cost-during-an-outage.md), [monthly-budget](monthly-budget.md), [metered-spend](metered-spend.md) |
 | Control of a running job | [controller](controller.md), [replanning](replanning.md), [slow-links](slow-links.md), [slow-link-reports](slow-link-reports.md), [overload](overload.md), [separation](separation.md), [waiting-out-outages](waiting-out-outages.md), [gateway-autonomy](gateway-autonomy.md), [ramp-and-tail](ramp-and-tail.md), [dispatch-order](dispatch-order.md), [segment-size](segment-size.md), [segment-return](segment-return.md), [projections](projections.md), [gateway-exit-causes](gateway-exit-causes.md) |
