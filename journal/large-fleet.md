@@ -124,7 +124,7 @@ The goal allows 37 s above the limit, and the job takes 51.
 |---|---|---|
 | 15.5 | Before the first chunk | Admission needs the whole listing, which runs on one gateway |
 | 13 | A steady 95% of `iperf3` | Receivers divide only 96.5% of their ingress, because retransmitted bytes are billed |
-| 5.5 | The ramp, and the queues' drain | Three stores of a part: the source, the relay and the target |
+| 5.5 | The ramp, and the queues' drain | The remainder; not traced |
 | 17.4 | After the last chunk | The table above: about 10 s are one core's and one link's work on 450,000 receipts, and the rest a chain of requests |
 
 The first and the last do not grow with the bytes. The same objects with twice the bytes would be within 1.13 times the limit, by arithmetic.
