@@ -23,7 +23,7 @@ Each `bug-NUMBER-*.md` file has one bug's symptom, cause and fix, and is not lis
 | Deliveries to partners | [watch](watch.md), [delivery-file](delivery-file.md), [complete-only](complete-only.md), [subtree-sentinels](subtree-sentinels.md), [lost-sentinel-receipt](lost-sentinel-receipt.md), [shifted-filters](shifted-filters.md), [filter-of-another-root](filter-of-another-root.md), [withdrawn-keys](withdrawn-keys.md), [watch-start](watch-start.md), [partner-allowlists](partner-allowlists.md), [recipient-records](recipient-records.md) |
 | Buckets: correctness and access | [bucket-stores](bucket-stores.md), [store-checks](store-checks.md), [conditional-bucket-writes](conditional-bucket-writes.md), [unanswered-writes](unanswered-writes.md), [bucket-limits-and-attributes](bucket-limits-and-attributes.md), [partner-buckets](partner-buckets.md), [delegated-credentials](delegated-credentials.md), [local-bucket-path](local-bucket-path.md) |
 | Buckets: speed and cost | [bucket-requests](bucket-requests.md), [bucket-throttle-baseline](bucket-throttle-baseline.md), [uneven-key-ranges](uneven-key-ranges.md), [hedged-requests](hedged-requests.md), [request-sequence](request-sequence.md), [fixed-costs](fixed-costs.md), [streamed-parts](streamed-parts.md), [billed-writes](billed-writes.md), [bucket-cpu](bucket-cpu.md), [s3-request-templates](s3-request-templates.md), [azure-block-checksum](azure-block-checksum.md) |
-| Directories | [durable-commit](durable-commit.md), [small-objects](small-objects.md), [large-objects](large-objects.md), [conditional-rename](conditional-rename.md), [directory-delivery-claims](directory-delivery-claims.md), [directory-integrity](directory-integrity.md), [directory-modes](directory-modes.md), [copy-permissions](copy-permissions.md), [name-folding](name-folding.md), [tmpfs-sources](tmpfs-sources.md) |
+| Directories | [durable-commit](durable-commit.md), [small-objects](small-objects.md), [per-object-costs](per-object-costs.md), [large-objects](large-objects.md), [conditional-rename](conditional-rename.md), [directory-delivery-claims](directory-delivery-claims.md), [directory-integrity](directory-integrity.md), [directory-modes](directory-modes.md), [copy-permissions](copy-permissions.md), [name-folding](name-folding.md), [tmpfs-sources](tmpfs-sources.md) |
 | Formats and code structure | [formats-of-the-second-target](formats-of-the-second-target.md), [configuration-syntax](configuration-syntax.md), [large-types](large-types.md), [shared-routines](shared-routines.md), [retained-duplicates](retained-duplicates.md) |
 | Emulation and simulation | [link-shaping](link-shaping.md), [low-rate-cpu](low-rate-cpu.md), [simulation](simulation.md), [ideal-for-subsets](ideal-for-subsets.md), [second-target-in-the-simulator](second-target-in-the-simulator.md) |
 | Testing | [fault-harness](fault-harness.md), [independent-check](independent-check.md), [independent-check-of-progress](independent-check-of-progress.md), [model-test](model-test.md), [last-known-histories](last-known-histories.md), [decision-mutations](decision-mutations.md), [released-fixtures](released-fixtures.md), [shared-test-fixture](shared-test-fixture.md), [test-duration](test-duration.md), [intermittent-health-and-term](intermittent-health-and-term.md), [audit-withdrawn-sentinel](audit-withdrawn-sentinel.md), [replaced-scripts](replaced-scripts.md), [leads](leads.md) |

@@ -37,6 +37,7 @@ The fixes since 6294ea30 show no cost beyond the noise. It took 752, 713 and 631
 On ext4, f39895f7 had 1.08 and 0.90 of its rate.
 
 A job of three files takes 0.18, 0.20, 0.20, 0.23, 0.29 and 0.28 s, against 0.23, 0.19, 0.19, 0.21, 0.26 and 0.23 s for 6294ea30. The medians are equal, but five pairs are 0.01-0.05 s slower.
+Ten more runs of each, on tmpfs and four loaded cores, with a later commit, took 0.13-0.19 s against 0.13-0.20 s.
 
 ## Where the time went
 
