@@ -22,7 +22,7 @@ Each `bug-NUMBER-*.md` file has one bug's symptom, cause and fix, and is not lis
 | Completion, receipts and reports | [meaning-of-done](meaning-of-done.md), [fencing-token](fencing-token.md), [duplicate-writes](duplicate-writes.md), [sharded-check](sharded-check.md), [verify-as-a-job](verify-as-a-job.md), [nested-verification](nested-verification.md), [receipt-order](receipt-order.md), [receipt-history](receipt-history.md), [attributes-in-receipts](attributes-in-receipts.md), [delivery-record](delivery-record.md), [senders-record](senders-record.md), [one-count](one-count.md), [status-page](status-page.md), [unresolved-changes](unresolved-changes.md), [errors-are-not-absence](errors-are-not-absence.md), [page-outcomes](page-outcomes.md) |
 | Deliveries to partners | [watch](watch.md), [delivery-file](delivery-file.md), [complete-only](complete-only.md), [subtree-sentinels](subtree-sentinels.md), [lost-sentinel-receipt](lost-sentinel-receipt.md), [shifted-filters](shifted-filters.md), [filter-of-another-root](filter-of-another-root.md), [withdrawn-keys](withdrawn-keys.md), [watch-start](watch-start.md), [partner-allowlists](partner-allowlists.md), [recipient-records](recipient-records.md) |
 | Buckets: correctness and access | [bucket-stores](bucket-stores.md), [store-checks](store-checks.md), [conditional-bucket-writes](conditional-bucket-writes.md), [unanswered-writes](unanswered-writes.md), [bucket-limits-and-attributes](bucket-limits-and-attributes.md), [partner-buckets](partner-buckets.md), [delegated-credentials](delegated-credentials.md), [local-bucket-path](local-bucket-path.md) |
-| Buckets: speed and cost | [bucket-requests](bucket-requests.md), [bucket-throttle-baseline](bucket-throttle-baseline.md), [uneven-key-ranges](uneven-key-ranges.md), [hedged-requests](hedged-requests.md), [request-sequence](request-sequence.md), [fixed-costs](fixed-costs.md), [streamed-parts](streamed-parts.md), [billed-writes](billed-writes.md), [bucket-cpu](bucket-cpu.md), [s3-request-templates](s3-request-templates.md), [azure-block-checksum](azure-block-checksum.md) |
+| Buckets: speed and cost | [bucket-requests](bucket-requests.md), [buckets-in-flight](buckets-in-flight.md), [bucket-throttle-baseline](bucket-throttle-baseline.md), [uneven-key-ranges](uneven-key-ranges.md), [hedged-requests](hedged-requests.md), [request-sequence](request-sequence.md), [fixed-costs](fixed-costs.md), [streamed-parts](streamed-parts.md), [billed-writes](billed-writes.md), [bucket-cpu](bucket-cpu.md), [s3-request-templates](s3-request-templates.md), [azure-block-checksum](azure-block-checksum.md) |
 | Directories | [durable-commit](durable-commit.md), [small-objects](small-objects.md), [per-object-costs](per-object-costs.md), [large-objects](large-objects.md), [conditional-rename](conditional-rename.md), [directory-delivery-claims](directory-delivery-claims.md), [directory-integrity](directory-integrity.md), [directory-modes](directory-modes.md), [copy-permissions](copy-permissions.md), [name-folding](name-folding.md), [tmpfs-sources](tmpfs-sources.md) |
 | Formats and code structure | [formats-of-the-second-target](formats-of-the-second-target.md), [configuration-syntax](configuration-syntax.md), [large-types](large-types.md), [shared-routines](shared-routines.md), [retained-duplicates](retained-duplicates.md) |
 | Emulation and simulation | [link-shaping](link-shaping.md), [low-rate-cpu](low-rate-cpu.md), [simulation](simulation.md), [ideal-for-subsets](ideal-for-subsets.md), [second-target-in-the-simulator](second-target-in-the-simulator.md) |

@@ -51,5 +51,5 @@ Two later commits were compared in the same way, with seeds 911 and 803.
 
 ## The baseline beside `4f0a0f57`
 
-`86c6814` ran beside `b480bf6a` in the three rounds of [the manual's comparison](../docs/performance.md#against-the-last-release), with seeds 951 to 953, and was stopped after 300 s.
+`86c6814` ran beside `b480bf6a` in the three rounds of [that comparison](buckets-in-flight.md#earlier-figures), with seeds 951 to 953, and was stopped after 300 s.
 It had verified 23.6, 23.2 and 32.8% of the bytes, for $0.320, $0.315 and $0.442, and in the last run had started 284 VMs. `4f0a0f57` was done after 198, 191 and 190 s.

@@ -2,7 +2,7 @@
 
 The controller, the pacing and the destinations' records changed after `c4617ce`, and most of their measurements came from an
 overloaded machine. These runs ask what got worse. They alternate the versions on an idle 32-core AMD EPYC VM.
-[docs/performance.md](../docs/performance.md#against-the-last-release) has the main figures.
+[Another entry](buckets-in-flight.md#earlier-figures) has the main figures.
 
 ## The main job
 
