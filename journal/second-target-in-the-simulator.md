@@ -43,7 +43,7 @@ Fleets of 30 to 140 VMs get 240-290 B/s of directives per VM.
 | 15 PB, seed 15 | Listed 6 billion keys in 643 s, and was stopped at 1,200 s. Its ideal is 425 hours. The process needed over 11 GB | 2 min |
 | 200 TB to 24 partners, seed 1 | 54.7% before the new separation, and 52.6% after it | 13-15 min |
 
-**The goal of 90% is missed by every run, and neither 15 PB nor 2 PB to 24 partners has run to its end.** A step costs about 30 to 50 µs per VM, so the fastest job of 15 PB would take over two hours, and so would the release.
+**The goal of 90% was missed by every run, and neither 15 PB nor 2 PB to 24 partners had run [to its end](#to-the-end).** A step costs about 30 to 50 µs per VM, so the fastest job of 15 PB would take over two hours, and so would the release.
 The release falls from 530 to about 200 Gbps while regions are cut off, and recovers only to 350-390; the cause of the latter was not found.
 
 Profiles of these runs showed:
@@ -52,3 +52,51 @@ Profiles of these runs showed:
   The mean flush of the release was 57 ms in its first 600 s, and is 26 ms over the whole run; the same interval was not measured twice.
 - The simulator counted all keys for each slice of the final check, and a gateway's backlog for each task. With both cached, the weekly run takes 7 minutes; it was stopped after 50.
 - The weekly run first ended after 4,073 s, with a check that was 23% faster than its store allows. A slice that ended within a step raised the rate of the later ones. That is fixed; the figures of `--final-check` and `--store-limits` predate the fix.
+
+## A faster simulator
+
+All times are from a machine with a load average of 60 to 230 on 32 cores, so they vary by a third. The profiles are of f39895f7 at a step of 500 ms.
+
+| Part of the CPU time | 1.5 PB, 330 VMs | 200 TB to 24 partners, 540 VMs |
+|---|---|---|
+| One step | 15 ms | 67 ms |
+| The coordinator: flushes | 31% | 25% |
+| The coordinator: reports and the listing | 15% | 5% |
+| The planner | 1% | 7% |
+| Simulated gateways | 22% | 23% |
+| Simulated flows | 8% | 20% |
+| Garbage collection, the ideal and the rest | 23% | 20% |
+
+No function stood out: the largest was the encoding of gateway records, at 11%. So the larger gain had to come from fewer steps.
+
+| Change | Effect | Results |
+|---|---|---|
+| The simulator shares routes among gateways, resolves only changed peers, caches each task's missing bytes, and copies reports without reflection. The coordinator compares topologies and checks reports without protoreflect | 75 to 54 s, and 121 to 84 s, for the two runs above, once each | Both timelines are identical |
+| The coordinator [packs](../internal/coordinator/machine/segments/packing.go) segment records beyond the last 32,768 | 814 to 242 bytes per segment. Adding one takes 5.2 instead of 3.2 µs, and a separation [3.7 times as long](bug-700-large-queue-blocks-the-leader.md). A run of 15 PB had not fitted 7 GiB | Identical |
+| A step of 1 s, with the whole round trip on directives | About half the steps' time | See below |
+| `--copy-step 2s`: 2 s between admission and the last 15 minutes, and `--step` otherwise | A quarter of the steps | See below |
+| Huge pages for the heap | 3-4% | Dropped |
+
+Each commit by itself, alternately, on 500 s of 100 TB to four destinations (seed 21), took these CPU seconds. The four timelines are identical. The noise hides the single gains.
+
+| f39895f7 | The simulator's caches | And no protoreflect | And packed records |
+|---|---|---|---|
+| 9.8, 12.8, 10.5 | 9.3, 14.2, 7.5 | 8.0, 9.4, 7.1 | 9.6, 6.9, 7.4 |
+
+Longer steps change the results, mostly for the worse. These are the efficiencies of `--final-check --large-faults`:
+
+| Step | Seed 71001 | 71002 | 71003 | 71004 | 71005 | 71006 | Median forfeits |
+|---|---|---|---|---|---|---|---|
+| 500 ms | 91.8% | 92.6% | 86.1% | 90.9% | 91.9% | 93.2% | 0.045% |
+| 1 s | 90.7% | 92.0% | 90.3% | 90.3% | 93.7% | 92.0% | 0.061% |
+| 2 s in the copy | 89.7% | 92.0% | 91.4% | 89.0% | 92.0% | 92.8% | 0.105% |
+| 4 s in the copy, dropped | Paused | 91.0% | 86.7% | 75.9% | 90.8% | 90.3% | 0.154% |
+
+At 2 s no rate or fault is more ideal, but a source holds 6 s of work, the estimator's windows last twice as long, and the coordinator always counts as overloaded, so it replaces a silent gateway 15 s later.
+
+**Wrong guesses.** Caches were expected to give a factor of three, and gave 1.4: two thirds of what remains is the product's own code. The first full runs, at a step of 1 s, were abandoned after 13 minutes as too slow.
+A step that is short only near faults would gain little, because a job of 300 VMs is near one for four fifths of its time.
+
+## To the end
+
+@@RESULTS
