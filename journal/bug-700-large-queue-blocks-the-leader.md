@@ -4,5 +4,6 @@
 - **Symptom.** One flush took 18 s when a destination was separated, and a new leader took 30 to 38 s to restore 400 MB of records, on a loaded machine.
   The simulator charges neither to virtual time. Real gateways hold leases and grants for at most 60 s, and for less with little slack, so a real job could lose its fleet. It would lose no data.
 - **Cause.** `segments.Separate` and a restore visit every unfinished segment, of which there are 6 million. Packing the records raised the time of `Separate` from 1.8 to 6.7 µs per segment on one core, collections included.
-- **Not tried.** Keeping the packed bytes across `Separate` saves their encoding. A bound needs an order that is rebuilt lazily, or a restore that serves gateways before it has read all segments.
+- **Tried.** Keeping the packed bytes across `Separate` took 5.2, 3.6 and 5.2 µs per segment, against 7.3, 5.4 and 7.8 now and 2.4, 2.3 and 1.7 without packing. Decoding and its garbage remain, so it was dropped.
+- **Not tried.** A bound needs an order that is rebuilt lazily, or a restore that serves gateways before it has read all segments.
 - **Test.** None, because the symptom is real time at a size that takes gigabytes. `bench/fullsize --json` reports `max_flush_nanos` and `max_restore_nanos`.
