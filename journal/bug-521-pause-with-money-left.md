@@ -29,3 +29,5 @@ The control record has two more fields, which an earlier release ignores.
   Adding the resends so far changed nothing. The simulator bills a retry's chunks only once chunks flow again, so it overstates the second wait. Adding a source's buffer to `estimateProbeCost` was not tried.
 - `--profile measured-40 --final-check --step 250ms --seeds 71007` pauses after 54 hours with $237 left, and needs about $250. It spends its slack on speed while its one cheap link is fast.
   That link then drifts from about 7 to 1 Gbps, and the VM time per byte rises. No reserve covers drift. The run takes over two minutes and a profile that is not in the repository, so it has no test.
+- Two of the new tests were loosened while the later fixes were made, which a tester rejected. The late outage that releasing VMs had saved pauses again, and slow limit records
+  cost 1.30 times the plan, against a bound of 1.25. Both first expectations are now expected failures: `TestKnownBug521LateOutagePausesAJob` and `TestKnownBug521SlowLimitRecordsDelayAJobByOverAQuarter`.

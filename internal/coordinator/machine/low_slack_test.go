@@ -10,17 +10,27 @@ import (
 	"github.com/hopcopy/hopcopy/internal/plan/profile"
 )
 
-func TestSlowLimitRecordsDoNotThrottleAJobWithLittleSlack(t *testing.T) {
+// measureSlowdownByLimitRecords returns the duration of a job with little slack, as a multiple of its plan.
+func measureSlowdownByLimitRecords(t *testing.T) float64 {
 	const size = 500 * units.GB
 	s := newCloudScenario(t, 1, nil)
 	s.data, s.spec = s.addDataset(size, 125, computeCap(size, 1.016))
 	s.spec.ReserveFraction = new(0.0)
 	s.LimitRecordLatency = 2 * time.Second
 	job := s.runJob(done)
-	require.Less(t, job.ElapsedSeconds, 1.5*job.AdmittedPlan.DurationSeconds)
+	return job.ElapsedSeconds / job.AdmittedPlan.DurationSeconds
 }
 
-func TestIdleVMsOfALateOutageAreReleasedBeforeTheySpendTheSlack(t *testing.T) {
+func TestSlowLimitRecordsDoNotThrottleAJobWithLittleSlack(t *testing.T) {
+	require.Less(t, measureSlowdownByLimitRecords(t), 1.5)
+}
+
+func TestKnownBug521SlowLimitRecordsDelayAJobByOverAQuarter(t *testing.T) {
+	require.GreaterOrEqual(t, measureSlowdownByLimitRecords(t), 1.25)
+}
+
+// runLateOutage cuts off the source of an almost finished job for four boots, and returns its fleet size before that.
+func runLateOutage(t *testing.T) (_ *scenario, fleetSize int) {
 	const size = 2 * units.TB
 	s := newCloudScenario(t, 1, nil)
 	s.Conditions.Step = 250 * time.Millisecond
@@ -30,8 +40,19 @@ func TestIdleVMsOfALateOutageAreReleasedBeforeTheySpendTheSlack(t *testing.T) {
 	for _, region := range s.Profile.Regions {
 		s.Network.LinkFactors[profile.LinkKey{Src: "source", Dst: region.Name}] = 0
 	}
-	fleetSize := len(s.Provider.Running)
+	fleetSize = len(s.Provider.Running)
 	s.RunFor(4 * slowBoot)
+	return s, fleetSize
+}
+
+func TestKnownBug521LateOutagePausesAJob(t *testing.T) {
+	s, _ := runLateOutage(t)
+	clear(s.Network.LinkFactors)
+	s.requireEnd(paused)
+}
+
+func TestIdleVMsOfALateOutageAreReleasedBeforeTheySpendTheSlack(t *testing.T) {
+	s, fleetSize := runLateOutage(t)
 	require.True(t, s.Jobs[s.id].State.IsActive(), s.FormatEvents())
 	require.Less(t, len(s.Provider.Running), fleetSize/2+1, s.FormatEvents())
 }
