@@ -30,3 +30,6 @@ In one run, some gateways had a limit of 4,096, while a gateway of each destinat
 
 For the reads, the quote allows one wasted write per 64 objects. A writer now reads 64 new keys for each write that it has wasted, and at least 65,536, as a new writer always did. That keeps the same bound.
 Marking a resent chunk, so that only its keys are read, would remove the rest; it needs a change of the overlay's header, because a relay resends a sealed chunk.
+
+[Each change by itself](where-the-time-goes.md#what-the-before-runs-showed): the fewer reads gained 1.41, 2.13 and 1.17 times, and the bound 0.75, 0.80 and 1.60 times. With both, the full job kept 4.2 Gbps after West's kill,
+and its largest gateway had 3.9 GB. `TestChosenJob -objects 250000 -bytes 4096`, at 200 ms in virtual time, took 38.2 s with the bound and 37.8 s without.

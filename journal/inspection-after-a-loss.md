@@ -25,3 +25,6 @@ Earlier runs had too few objects per second for this to show.
 Its steady rate rose from 88.9% to 93.1% of the survivors', and its duration fell only from 46.0 to 45.7 s.
 
 A first comparison on real processes used four shared cores, and is void: other load took the processors during the second run, and its segments were too small to show the stall.
+
+On [separate machines](where-the-time-goes.md#what-the-before-runs-showed), this change alone raised the rate around two kills 1.49, 1.23 and 1.41 times. With all objects, the survivors kept 3.4 to 4.6 Gbps after the kill.
+Under a very loose cap, one run with this change still dipped for 6 s, 20 s after the kill, while the sources were at their memory limit.

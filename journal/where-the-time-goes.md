@@ -20,7 +20,7 @@ Both depend on round trips to a work store and to coordinators that share no cor
 
 A sixth: where does the time go with all 90 million objects, between buckets, with three gateways and the leader killed, under a binding cap? At about 450 µs of CPU time per object
 in the gateways alone, 32 cores would need over 20 minutes and hide every wait. The cluster is that of the first question, with eight cores per endpoint gateway and seven machines for the buckets' state.
-A seventh: what does each change that followed gain by itself? Each shows only at over 10,000 objects a second per gateway, which needs about eight cores for each of nine gateways.
+A seventh: what does each change that followed gain by itself? They concern thousands of objects a second per gateway, which needs about eight cores for each of nine gateways.
 
 ## Method
 
@@ -104,6 +104,75 @@ That is 89-99% of the survivors' earlier rate, and 71-79% of their `iperf3`. The
 - With 56 gateways the job is within 1.11 times the limit, and its machines wait for their links. The rest is fixed time: 11 s before the first chunk, and 11 s after the last.
 - With 252 it is within 1.40 times. Of the 80 s above the limit, 38 pass before the first chunk and after the last. The rest is the relays' one core, which is 81% busy,
   with 12 points for hopcopy. Fewer packets per byte would help more than faster code.
+
+## All 90 million objects
+
+The sixth question. **Scaled:** the rates are a tenth, as above, and the 90,001,000 objects hold 484 GB instead of 100 TB. Small ones have a mean of 2 kB instead of 55 kB, and 1,000 large ones 320 MB.
+Sizes and the objects per run directory are log-normal: `-runs 1000 -small 90000 -run-skew 1.5 -small-size 2000 -large 1 -large-size 320000000 -seed 571`. So a gateway gets over ten times the main job's
+objects per second. Requests take 50 ms and are free, and the buckets have no rate limit. Each endpoint has eight cores, which it shares with its bucket server.
+
+A source gateway, a relay, a gateway of West and the leader are killed after 200, 270, 340 and 415 s, and each restarts 45 s later. The quote is $105.47 for the fastest plan, and a cap of $106 binds at admission.
+The bytes over `iperf3`'s 8.1 Gbps take 480 s. The sources' CPU time in the last column, with their bucket servers and kernels, fills all their cores for 537 s, which is **the limit**.
+
+Each column is one run. Neither "before" run (`f39895f7`) could end in the time that the cluster was held, so they were stopped. "After" (`516da253`) ran on other machines, which lost twice as much to their hosts.
+
+| | Before, $106 | Before, $110 | After, $106 |
+|---|---|---|---|
+| **Time; limit** | Stopped at 312 s, with 25% of the bytes | Stopped at 660 s, with 46% | **1,095 s; 537 s.** It had 67% at 660 s |
+| Gbps before the first kill | About 5.2 | 4.7 | 4.5 |
+| In the 45 s after the source's kill; after the relay's | About 1.3, with 25 s under 0.3 | 3.3; 4.9 | 3.8; 4.1 |
+| From West's kill to the leader's; then until 660 s | | 3.2; 1.6, with 100 s under 1.2 | 4.2; 4.5 |
+| Listing: half, 90%, last | Ended at 58 | 56.9, 71.2, 72.0 | 61.2, 62.6, 63.6 |
+| First chunk at the slower destination | | 74.4, 74.4, 74.4 | 66.0, 66.0, 66.0 |
+| Last chunk there; last receipt | | | 958.2, 959.7, 960.5; 967.8, 968.4, 968.8 |
+| Final check and marker | | | 1,088.6, 1,089.4, 1,093.7 |
+| A source's cores: gateway, bucket server, kernel and tunnel, stolen | | 25, 13, 3, 3% | 34, 17, 5, 7% |
+| A relay's; West's | | 5, 0, 12, 3%; 30, 16, 4, 3% | 6, 0, 17, 9%; 30, 18, 5, 4% |
+| A coordinator's two cores; disk | The leader 13% | 5-12%; 2% | 9-15%; 3%. No gateway used its disk |
+| A source waits for its link, credit, the store, its CPU | | 22, 4, 3, 28% | 46, 1, 5, 45% |
+| A relay for its link and credit; West for its CPU | | 47, 16%; 26% | 66, 22%; 9% |
+| Small GET; small PUT; listing page: median and p99, ms | | 66, 195; 58, 136; 152, 191 | 70, 243; 61, 163; 158, 247 |
+| Part GET; part PUT | | 151, 343; 151, 268 | 155, 463; 153, 316 |
+| `HEAD` requests at West; its largest gateway | | 9.6 M; 4.6 GB | 4.9 M; 3.9 GB |
+| Copies | None wrong or rewritten | None wrong or rewritten | All right, none rewritten, no early marker. $102.88 spent, and 3.5 GB sent again |
+
+**Why the last were last.** No phase has a long tail: the last machine ends within 5 s of 90%. The last gateway to get a chunk had lost 21% of its cores to its host.
+The leader is no bottleneck: a third of its 0.26 cores is the state machine's loop. In the gateways' profiles, system calls take 16% and the SDK's request signatures 10-13%.
+
+### What the "before" runs showed
+
+1. After a source's loss, [the inspection of its segments](inspection-after-a-loss.md) stopped all other sources.
+2. After a destination gateway's loss, [the others read every key first, fell behind and collapsed](destination-backlog.md).
+3. Four seconds of small objects [scaled the profile](overload.md#one-factor-for-a-common-shortfall) to 58%, with a third of the sources' cores idle afterwards. The plan then paced the large objects too, so the job never passed it by the
+   10% that raise the scale. After a stall the scale was 10% and then 43%. A CPU-bound source now scales nothing, and a scale whose plan is met rises by 10%. The "after" run was never scaled.
+
+The seventh question used three groups of 3 + 3 + 3 such gateways, each with its own seed and order of the builds. A gateway of West died after 35 s and a source after 60 s, and each run was stopped at 100 s.
+The figures are Gbps from 40 s on, for seeds 5721, 5722 and 5723. Each build adds one change to the one above.
+
+| Build | Gbps | Against its parent |
+|---|---|---|
+| None of them | 0.35, 0.40, 0.32 | |
+| An inspection yields its turn | 0.52, 0.49, 0.45 | 1.49, 1.23, 1.41 |
+| A destination bounds its writes | 0.39, 0.39, 0.72 | 0.75, 0.80, 1.60 |
+| Reads follow the wasted writes | 0.55, 0.83, 0.84 | 1.41, 2.13, 1.17 |
+| The two rules for the scale | 1.00, 0.63, 0.47 | 1.82, 0.76, 0.56 |
+
+Only the first and the third gain on every seed. **The second and the fourth were slower on two seeds of three,** so these runs show no gain for them, and cannot exclude a loss. They stay for the memory bound and for the stuck scale
+that the full runs showed. All four together gain 2.9, 1.6 and 1.5 times. `bench/fullsize --final-check` gives identical results with and without them, for seeds 67301-67303.
+
+A first attempt at this comparison was void, because of [bug 711](bug-711-requests-outside-the-memory-limit.md). The second had unused links in its profile, which gave it the full runs' buffers.
+
+### What stands in the way
+
+The job takes 2.04 times its limit. Of the 558 s above it:
+
+- **358 s in the copy,** at 4.3 Gbps. A source sends its segments in order, so it waits for its CPU during small objects and for its link during large ones, 45% of the time each, while 37% of its cores are idle.
+  Sending both kinds at once would need a backlog for each. That was not built: at the true sizes small objects fill the link too, and a bucket's request limit already [paces them beside the large ones](dispatch-order.md).
+  The leader also replaced 20 gateways as stragglers, in a pool that could only return the same machines. Dips to 1-2 Gbps coincided with several of those. Their share of the loss was not measured.
+- **126 s in the finish,** which was not traced. The run made about 450,000 more listing requests than one that stopped before its finish, where 180,000 pages hold both destinations.
+- **66 s before the first chunk,** and 8 s for the last receipts. In the first "before" run, the listing had 1.3 M keys after 10 s, 71 M after 35 s, and the rest after 58 s.
+
+The last two do not grow with the bytes. They would be 2% of the main job's 2.8 h. No run has had its 80 Gbps.
 
 ## The scaled job between buckets
 
