@@ -31,6 +31,10 @@ const (
 	marginalTimeShare  = 0.12
 	// minDetourGain is the part of the rate that the VMs of a detour must restore.
 	minDetourGain = 0.03
+	// Spares are rented for jobs that last minSpareBootCount boots.
+	minSpareBootCount = 4
+	// A cap that binds pays for spares that cost at most spareCostShare of the plan, as in a job of hundreds of VMs.
+	spareCostShare = 0.001
 )
 
 // Prices are costs of egress and VM time per wire GB.
@@ -367,6 +371,25 @@ func keepFleetUnlessImproved(
 		return candidate
 	}
 	return current
+}
+
+// addSpares returns the VMs of target, with one more in each region if a loose cap pays for them or they cost little.
+func addSpares(r *Request, target *Target) map[string]int {
+	remaining := units.ConvertSeconds(float64(r.job.Expected.SumWireBytes()) / target.WireRate.BytesPerSecond())
+	if r.timers.Boot < r.timers.Replacement || remaining < minSpareBootCount*r.timers.Boot {
+		return target.requiredVMs
+	}
+	vms := map[string]int{}
+	for region, count := range target.requiredVMs {
+		vms[region] = min(count+1, max(count, r.vms.Limits[region]))
+	}
+	spareRate := computeVMSpendRate(r.job.Quote, vms) - computeVMSpendRate(r.job.Quote, target.requiredVMs)
+	isCheap := float64(spareRate) <= spareCostShare*target.WireRate.BytesPerSecond()*float64(target.Prices.Planned)
+	if target.isLoose && canAffordVMs(r, target, vms, remaining, target.Prices.Planned) ||
+		isCheap && canAffordVMs(r, target, vms, remaining, target.Prices.Cheapest) {
+		return vms
+	}
+	return target.requiredVMs
 }
 
 // canAffordVMs reports whether half of what the budget leaves at price pays for growing the fleet to vms for duration.
