@@ -196,22 +196,30 @@ func (p *Planner) isFleetDue(now Snapshot) bool {
 	if p.isOverspent || p.computeDrift(now, last) > minFleetDrift {
 		period = max(period/driftSolveDivisor, 2*estimator.WindowDuration)
 	}
-	return now.Now.Sub(last.Now) >= period && now.Timers.Remaining >= tailDuration
+	return now.Now.Sub(last.Now) >= period && !p.isInTail(now)
 }
 
 // tailDuration is the remaining time below which a new plan cannot take effect.
 const tailDuration = 1500 * time.Millisecond
 
+// isInTail is false while a destination is postponed, because its work ends only under another plan.
+func (p *Planner) isInTail(now Snapshot) bool {
+	return now.Timers.Remaining < tailDuration && !p.hasPostponedDestination()
+}
+
+func (p *Planner) hasPostponedDestination() bool { return p.plan != nil && p.plan.PostponedMask != 0 }
+
 func (p *Planner) areRatesDue(now Snapshot) bool {
 	last := p.lastRates
-	if p.cause != "" || !maps.Equal(last.VMs.Working, now.VMs.Working) || now.Estimates.HasFoundLimit(last.Estimates) {
+	if p.cause != "" || !maps.Equal(last.VMs.Working, now.VMs.Working) || now.Estimates.HasFoundLimit(last.Estimates) ||
+		p.hasPostponedDestination() && now.Estimates.Present.OutageCount < last.Estimates.Present.OutageCount {
 		return true
 	}
 	period := now.Timers.RatePeriod
 	if p.computeDrift(now, last) > minRateDrift {
 		period /= driftSolveDivisor
 	}
-	return now.Now.Sub(last.Now) >= period && now.Timers.Remaining >= tailDuration
+	return now.Now.Sub(last.Now) >= period && !p.isInTail(now)
 }
 
 // IsAwaited reports whether result answers the pending request.

@@ -2,9 +2,12 @@ package replan
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/estimator"
+	"github.com/hopcopy/hopcopy/internal/coordinator/machine/policy"
 	"github.com/hopcopy/hopcopy/internal/plan/solver"
 	"github.com/hopcopy/hopcopy/internal/wire"
 )
@@ -24,4 +27,19 @@ func TestPriceOfTheRemainingWorkFollowsItsSubsets(t *testing.T) {
 
 	work.Demands[1].DestinationMask = 0b10
 	require.Equal(t, planner.Prices(), planner.PriceWork(work), "a demand without a price leaves the mean in force")
+}
+
+func TestPlanThatPostponesADestinationIsSolvedAgainInTheTail(t *testing.T) {
+	for _, postponedMask := range []uint32{0, 0b10} {
+		last := Snapshot{Estimates: &estimator.Estimates{}, Timers: policy.Timers{RatePeriod: time.Minute}}
+		last.Estimates.Present.OutageCount = 1
+		planner := &Planner{plan: &Plan{PostponedMask: postponedMask}, target: &Target{}, lastRates: last}
+		require.False(t, planner.areRatesDue(last))
+
+		afterOutage, afterPeriod := last, last
+		afterOutage.Estimates = &estimator.Estimates{}
+		afterPeriod.Now = last.Now.Add(time.Minute)
+		require.Equal(t, postponedMask != 0, planner.areRatesDue(afterOutage))
+		require.Equal(t, postponedMask != 0, planner.areRatesDue(afterPeriod))
+	}
 }
