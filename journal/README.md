@@ -12,7 +12,7 @@ Each `bug-NUMBER-*.md` file has one bug's symptom, cause and fix, and is not lis
 | Results and comparisons | [baseline](baseline.md), [cost-against-throughput](cost-against-throughput.md), [where-the-time-goes](where-the-time-goes.md), [large-fleet](large-fleet.md), [release-comparison](release-comparison.md), [measurements-of-earlier-versions](measurements-of-earlier-versions.md), [measurements-c4617ce](measurements-c4617ce.md) |
 | Planning and prices | [branch-and-price](branch-and-price.md), [many-destinations](many-destinations.md), [planning-reserve](planning-reserve.md), [floor-cost](floor-cost.md), [tight-cap](tight-cap.md), [volume-tiers](volume-tiers.md), [built-in-prices](built-in-prices.md), [billed-overhead](billed-overhead.md), [unknown-costs](unknown-costs.md), [quoted-time](quoted-time.md), [link-measurement](link-measurement.md), [residency](residency.md) |
 | The cap and the monthly budget | [spend-meter](spend-meter.md), [grant-sizing](grant-sizing.md), [spend-mark](spend-mark.md), [coordinator-upper-bounds](coordinator-upper-bounds.md), [untrusted-reports](untrusted-reports.md), [recorded-stops](recorded-stops.md), [required-cost-during-an-outage](required-cost-during-an-outage.md), [monthly-budget](monthly-budget.md), [metered-spend](metered-spend.md) |
-| Control of a running job | [controller](controller.md), [replanning](replanning.md), [slow-links](slow-links.md), [slow-link-reports](slow-link-reports.md), [overload](overload.md), [large-fleet-faults](large-fleet-faults.md), [separation](separation.md), [waiting-out-outages](waiting-out-outages.md), [gateway-autonomy](gateway-autonomy.md), [ramp-and-tail](ramp-and-tail.md), [dispatch-order](dispatch-order.md), [segment-size](segment-size.md), [segment-return](segment-return.md), [inspection-after-a-loss](inspection-after-a-loss.md), [projections](projections.md), [gateway-exit-causes](gateway-exit-causes.md) |
+| Control of a running job | [controller](controller.md), [partners-at-their-own-rates](partners-at-their-own-rates.md), [replanning](replanning.md), [slow-links](slow-links.md), [slow-link-reports](slow-link-reports.md), [overload](overload.md), [large-fleet-faults](large-fleet-faults.md), [separation](separation.md), [waiting-out-outages](waiting-out-outages.md), [gateway-autonomy](gateway-autonomy.md), [ramp-and-tail](ramp-and-tail.md), [dispatch-order](dispatch-order.md), [segment-size](segment-size.md), [segment-return](segment-return.md), [inspection-after-a-loss](inspection-after-a-loss.md), [projections](projections.md), [gateway-exit-causes](gateway-exit-causes.md) |
 | Coordinators and the work store | [leadership](leadership.md), [coordinator-restart](coordinator-restart.md), [finding-the-leader](finding-the-leader.md), [work-store-identity](work-store-identity.md), [work-store-ownership](work-store-ownership.md), [idle-cpu](idle-cpu.md) |
 | VMs and concurrent jobs | [rented-coordinator](rented-coordinator.md), [coordinator-successor](coordinator-successor.md), [termination-times](termination-times.md), [host-pool](host-pool.md), [one-allocator](one-allocator.md), [warm-vms](warm-vms.md), [finished-jobs](finished-jobs.md), [ownership-by-range](ownership-by-range.md) |
 | Data plane | [recovery](recovery.md), [flow-control](flow-control.md), [pacing](pacing.md), [receiver-assigned-rates](receiver-assigned-rates.md), [rate-times-delay](rate-times-delay.md), [peer-selection](peer-selection.md), [pieces](pieces.md), [lost-parts](lost-parts.md), [hop-encryption](hop-encryption.md), [relay-cpu](relay-cpu.md), [small-vms](small-vms.md), [stateless-destinations](stateless-destinations.md) |
