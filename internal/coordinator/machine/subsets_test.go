@@ -71,6 +71,13 @@ func (s *scenario) cutOffWeakDestination() {
 	}
 }
 
+func TestEverySubsetKeepsItsRoutesBusy(t *testing.T) {
+	s := newSubsetScenario(t, fastForwardingRate, tightSubsetCap)
+	s.startJob(4 * slowBoot)
+	require.Greater(t, s.measureRate(2*time.Minute), 0.97*subsetSourceRate)
+	s.requireSubsetsDone()
+}
+
 func TestOtherSubsetsRunAheadWhileADestinationLacksVMs(t *testing.T) {
 	for survivorCount := range 2 {
 		t.Run(strconv.Itoa(survivorCount), func(t *testing.T) {
