@@ -174,7 +174,20 @@ The job takes 2.04 times its limit. Of the 558 s above it:
 
 The last two do not grow with the bytes. They would be 2% of the main job's 2.8 h. No run has had its 80 Gbps.
 
+## The other hard cases
+
+| Case | Tables from before and after |
+|---|---|
+| The scaled job between buckets | [Bytes in flight](buckets-in-flight.md) |
+| About 140 gateways through three faults, and 1.5 PB | [A large fleet's faults](large-fleet-faults.md) |
+| 24 partners with uneven subsets | [Partners at their own rates](partners-at-their-own-rates.md) |
+| 252 separate machines | [A large fleet](large-fleet.md) |
+| Small files and tiny objects | [Costs per object](per-object-costs.md) |
+| 15 PB, and 2 PB to 24 partners | [The second target](second-target-in-the-simulator.md) |
+
 ## The scaled job between buckets
+
+This section is the first look at it. [The trace](buckets-in-flight.md) found another cause.
 
 `bench/mainjob -bucket-latency` runs the scaled main job (7 GB, VMs of 0.11 Gbps, 45 s boots, a binding cap, three kills) between S3 buckets whose 16 large objects hold 95% of the bytes.
 One run each on a 32-core AMD EPYC VM, with seed 941. The quote is 179 to 186 s, of which 90 are two boots.
