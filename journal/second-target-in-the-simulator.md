@@ -105,13 +105,13 @@ The runs use the built-in profile and `--max-vms 64 --keys-per-gb 400 --large-fa
 | Job, seed | Result | Hours, and the ideal's | VMs, mean and most | Forfeits and unspent, of the cap | Longest restore | CPU minutes |
 |---|---|---|---|---|---|---|
 | 15 PB to 4, seed 1 | Done, 90.3% | 76.5, 69.1 | 288, 383 | 0.16%, 0.02% | 38 s | 56 |
-| 15 PB to 4, seed 2 | Stopped for lack of time, still running | | | | | |
+| 15 PB to 4, seed 2 | Done, 92.7% | 80.3, 74.4 | 377, 614 | 0.22%, 0.02% | 41 s | 90 |
 | 15 PB to 4, seed 3 | Done, 85.6% | 136.6, 116.9 | 162, 334 | 0.23%, 0.02% | 30 s | 49 |
 | 2 PB to 24, seed 1 | Done, 59.5% | 13.5, 8.0 | 501, 948 | 0.23%, 0.01% | 5 s | 37 |
 | 2 PB to 24, seed 2 | Done, 68.1% | 11.4, 7.8 | 560, 943 | 0.19%, 0.01% | 4 s | 36 |
 | 2 PB to 24, seed 3 | Done, 69.8% | 11.8, 8.2 | 466, 927 | 0.16%, 0.01% | 3 s | 51 in real time |
 
-No run paused or broke a promise that the simulator checks. **One of them reached the goal of 90%.**
+No run paused or broke a promise that the simulator checks. **Two of them reached the goal of 90%.**
 
 - The releases start at 520 to 550 Gbps and end at 150 to 300, as their fleets shrink to fit what is left of the cap. Their last 0.5% loses 14 to 23 minutes.
 - Seeds 1 and 3 of the release were started again with the rates per subset, and stopped for lack of time. They had sent 1.00 PB instead of 0.92 after 16,500 s, and 1.14 instead of 1.10 after 18,600 s.
