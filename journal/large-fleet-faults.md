@@ -97,9 +97,20 @@ The invoices stayed within the same caps. Seed 71007 pauses at 99% in both versi
 - Seed 13's projected cost once fell by $1,600 within 4 s, which looked like a volume tier that the planner had missed. It was the low estimate above, which had just recovered.
 - Replacing a silent gateway at 2 s instead of 5 s was not built. It would gain about 0.5 s here, and forfeit a gateway for each short freeze.
 
+## The spares were reverted
+
+The slow runs below suggested the spares (88f5f5f8), so the same seeds ran without them, on 194 or 213 VMs in all. That is the present code.
+
+| Percent of the limit | f39895f7 | With spares | Without |
+|---|---|---|---|
+| No boot, seeds 11-13 | 88.4, 87.9, 88.0 | 89.8, 91.2, 89.9 | 89.2, 89.6, 90.2 |
+| Boots of 10 s, seeds 31-33 | 65.6, 68.5, 66.6 | 70.3, 65.7, 64.8 | 69.6, 70.0, 70.0 |
+
+The last column ran later, not alternately, and the emulator lagged by up to 4.6 s. Spares gain under one point without boots for 11% more VMs, and lose up to five with them.
+
 ## What stands in the way
 
-**With boots of 10 s, the changes gained nothing on average, and two of three runs were slower.** In those two, the plan after the cut stayed at 80-92% of the limit until the end, on 149 VMs,
+**With boots of 10 s and the spares, the changes gained nothing on average, and two of three runs were slower.** In those two, the plan after the cut stayed at 80-92% of the limit until the end, on 149 VMs,
 which the table counts under the later phases. The old version twice lowered its target to 118 VMs at that point, and raised it about 10 s later. Estimates that fell while the quarter was missing
 would explain both, and spares may keep them from rising, because no VM is then loaded above its estimate. That was not traced, and virtual time, whose links have no limits, does not show it.
 

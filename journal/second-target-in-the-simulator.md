@@ -72,7 +72,7 @@ No function stood out: the largest was the encoding of gateway records, at 11%. 
 | Change | Effect | Results |
 |---|---|---|
 | The simulator shares routes among gateways, resolves only changed peers, caches each task's missing bytes, and copies reports without reflection. The coordinator compares topologies and checks reports without protoreflect | 75 to 54 s, and 121 to 84 s, for the two runs above, once each | Both timelines are identical |
-| The coordinator [packs](../internal/coordinator/machine/segments/packing.go) segment records beyond the last 32,768 | 814 to 242 bytes per segment. Adding one takes 5.2 instead of 3.2 µs, and a separation [3.7 times as long](bug-700-large-queue-blocks-the-leader.md). A run of 15 PB had not fitted 7 GiB | Identical |
+| In df751e0b, which was reverted for bug 700, the coordinator packs segment records beyond the last 32,768 | 814 to 242 bytes per segment. Adding one takes 5.2 instead of 3.2 µs, and a separation [3.7 times as long](bug-700-large-queue-blocks-the-leader.md). A run of 15 PB had not fitted 7 GiB | Identical |
 | A step of 1 s, with the whole round trip on directives | About half the steps' time | See below |
 | `--copy-step 2s`: 2 s between admission and the last 15 minutes, and `--step` otherwise | A quarter of the steps | See below |
 | Huge pages for the heap | 3-4% | Dropped |

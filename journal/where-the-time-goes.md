@@ -185,6 +185,14 @@ The last two do not grow with the bytes. They would be 2% of the main job's 2.8 
 | Small files and tiny objects | [Costs per object](per-object-costs.md) |
 | 15 PB, and 2 PB to 24 partners | [The second target](second-target-in-the-simulator.md) |
 
+The first target, on f39895f7 and after those changes (ed52b6b4), side by side on new seeds. Each run was done and verified within its cap.
+
+| | Before | After |
+|---|---|---|
+| `bench/mainjob` in directories, seeds 961-963: seconds | 191.1, 190.4, 190.9 | 191.5, 191.0, 191.2 |
+| Invoice, $ | 1.3281, 1.3299, 1.3277 | 1.3270, 1.3261, 1.3265 |
+| `bench/fullsize --final-check`, seeds 63001-63012: median, worst | 96.2%, 94.1% | 96.5%, 94.2% |
+
 ## The scaled job between buckets
 
 This section is the first look at it. [The trace](buckets-in-flight.md) found another cause.

@@ -43,12 +43,12 @@ type Backlog struct {
 // nothing to an interrupted task, whose progress is known only for its fastest destination.
 func (b *Backlog) adjustDemands(s *segment, sign int64) {
 	b.adjustCounts(s, sign)
-	for _, listed := range wire.RestrictDemands(s.loadRecord().Segment.Demands, ^s.loadRecord().DoneMask) {
+	for _, listed := range wire.RestrictDemands(s.record.Segment.Demands, ^s.record.DoneMask) {
 		if listed.DestinationMask&^b.separatedMask == 0 {
 			b.deferred.addDemand(listed, sign)
 			continue
 		}
-		b.demands.addDemand(listed.Scale(1-s.loadRecord().DeliveredFraction), sign)
+		b.demands.addDemand(listed.Scale(1-s.record.DeliveredFraction), sign)
 		b.maxDemands.addDemand(listed, sign)
 	}
 }
@@ -59,7 +59,7 @@ func (b *Backlog) adjustCounts(s *segment, sign int64) {
 	if !s.followsAll() {
 		b.ordinary.addSegment(mask, sign)
 	}
-	if s.loadRecord().Segment.WithdrawsSentinels {
+	if s.record.Segment.WithdrawsSentinels {
 		b.withdrawals.addSegment(mask, sign)
 	}
 }

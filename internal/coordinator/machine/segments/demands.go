@@ -113,9 +113,9 @@ func (q *Queue) ListUnpaidDemands(sentBytes units.Bytes, openIndexes []uint64) [
 		if s == nil {
 			continue
 		}
-		for _, listed := range wire.RestrictDemands(s.loadRecord().Segment.Demands, ^s.loadRecord().DoneMask) {
+		for _, listed := range wire.RestrictDemands(s.record.Segment.Demands, ^s.record.DoneMask) {
 			if listed.DestinationMask&s.assignedMask&^q.separatedMask != 0 {
-				undelivered := listed.Scale(1 - s.loadRecord().DeliveredFraction)
+				undelivered := listed.Scale(1 - s.record.DeliveredFraction)
 				totals.addDemand(undelivered.Transform(omitPaidWork), 1)
 				totals.addDemand(undelivered, -1)
 				if listed.Parts == nil {

@@ -21,7 +21,7 @@ type hashOrder struct {
 
 // classifyHashing reports whether a task of s for the destinations of mask mostly hashes, and then its kind.
 func (s *segment) classifyHashing(mask uint32) (kind Kind, isHashing bool) {
-	hashed := s.loadRecord().Segment.SumVolumes(mask, (*wire.Demand).GetHashed)
+	hashed := s.record.Segment.SumVolumes(mask, (*wire.Demand).GetHashed)
 	if isDense(hashed.Objects, hashed.Bytes) {
 		kind = Dense
 	}
@@ -36,14 +36,14 @@ func (o *hashOrder) selectSet(s *segment) *roaring64.Bitmap {
 	case kind == Dense:
 		return &o.dense
 	}
-	return &o.sparse[bits.Len64(uint64(s.loadRecord().Segment.SumVolumes(s.servedMask, (*wire.Demand).GetHashed).Bytes))]
+	return &o.sparse[bits.Len64(uint64(s.record.Segment.SumVolumes(s.servedMask, (*wire.Demand).GetHashed).Bytes))]
 }
 
 // addSegment reports whether s belongs to o.
 func (o *hashOrder) addSegment(s *segment) bool {
 	set := o.selectSet(s)
 	if set != nil {
-		set.Add(s.loadRecord().Segment.Index)
+		set.Add(s.record.Segment.Index)
 		o.count++
 	}
 	return set != nil
@@ -53,7 +53,7 @@ func (o *hashOrder) addSegment(s *segment) bool {
 func (o *hashOrder) removeSegment(s *segment) bool {
 	set := o.selectSet(s)
 	if set != nil {
-		set.Remove(s.loadRecord().Segment.Index)
+		set.Remove(s.record.Segment.Index)
 		o.count--
 	}
 	return set != nil

@@ -55,9 +55,9 @@ type demandGroup struct {
 
 func (g *demandGroup) adjustSegment(s *segment, sign int64) {
 	if sign > 0 {
-		g.indexes.Add(s.loadRecord().Segment.Index)
+		g.indexes.Add(s.record.Segment.Index)
 	} else {
-		g.indexes.Remove(s.loadRecord().Segment.Index)
+		g.indexes.Remove(s.record.Segment.Index)
 	}
 	g.bytes += sign * s.computePayloadBytes()
 }
@@ -65,7 +65,7 @@ func (g *demandGroup) adjustSegment(s *segment, sign int64) {
 // findMainMask returns the destination mask of the largest demand of s, or zero if s has no payload.
 func (s *segment) findMainMask() (mask uint32) {
 	var largestBytes int64
-	for _, demand := range s.loadRecord().Segment.Demands {
+	for _, demand := range s.record.Segment.Demands {
 		if demand.DestinationMask&s.servedMask != 0 && demand.Payload.GetBytes() > largestBytes {
 			largestBytes = demand.Payload.GetBytes()
 			mask = demand.DestinationMask & s.servedMask
@@ -123,7 +123,7 @@ func (g *demandGroups) listConcurrent() []*demandGroup {
 	if g.changeCount > 0 && (len(g.byMask) <= maxOwnGroupCount || g.changeCount*groupsPerChange >= len(g.byMask)) {
 		g.classifyGroups()
 	}
-	groups := slices.DeleteFunc(append(slices.Clip(g.own), &g.shared), func(group *demandGroup) bool {
+	groups := slices.DeleteFunc(append(slices.Clone(g.own), &g.shared), func(group *demandGroup) bool {
 		return group.bytes == 0
 	})
 	if len(groups) < 2 && g.shared.bytes == 0 {
@@ -178,12 +178,7 @@ func (r *Ready) listGroupLoads(order *dispatchOrder, tasks []*wire.Task) (loads 
 		groupCount = len(order.groups.byMask)
 	}
 	largest := slices.MaxFunc(groups, func(a, b *demandGroup) int { return cmp.Compare(a.bytes, b.bytes) })
-	loads = make([]groupLoad, 0, len(groups))
-	ownMasks := make([]uint32, 0, maxOwnGroupCount)
 	for _, group := range groups {
-		if group.isOwn {
-			ownMasks = append(ownMasks, group.mask)
-		}
 		isMinor := largest.bytes > minorDivisor*group.bytes
 		isCrowded := len(groups) >= minCrowdedGroupCount && group.indexes.GetCardinality() > minCrowdedSegmentCount
 		isBackground := isMinor || group.isOwn && (isCrowded || group.getMinTaskCount(false, groupCount) > 1)
@@ -195,11 +190,9 @@ func (r *Ready) listGroupLoads(order *dispatchOrder, tasks []*wire.Task) (loads 
 	for _, task := range tasks {
 		assigned := task.GetSegment()
 		mask := assigned.GetDemandMask() &^ r.separatedMask
-		index := slices.Index(ownMasks, mask)
-		if index < 0 {
-			index = len(ownMasks) // The shared group is last.
-		}
-		if index == len(groups) || mask == 0 {
+		// The shared group is last.
+		index := slices.IndexFunc(groups, func(group *demandGroup) bool { return group.mask == mask || !group.isOwn })
+		if index < 0 || mask == 0 {
 			continue
 		}
 		loads[index].taskCount++

@@ -41,7 +41,7 @@ type dispatchOrder struct {
 // trackLargeObject keeps completion in largestCompletions if its object is among the largest.
 func (o *dispatchOrder) trackLargeObject(completion *segment) {
 	index, _ := slices.BinarySearchFunc(o.largestCompletions, completion, func(a, b *segment) int {
-		return cmp.Compare(b.loadRecord().Segment.Listed.GetBytes(), a.loadRecord().Segment.Listed.GetBytes())
+		return cmp.Compare(b.record.Segment.Listed.GetBytes(), a.record.Segment.Listed.GetBytes())
 	})
 	largest := slices.Insert(o.largestCompletions, index, completion)
 	o.largestCompletions = largest[:min(len(largest), MaxDominantCount)]
@@ -50,7 +50,7 @@ func (o *dispatchOrder) trackLargeObject(completion *segment) {
 // findDominantIndex returns a range or the completion of the largest dominant object that has one in o.
 func (o *dispatchOrder) findDominantIndex(minDominantBytes int64) (index uint64, isFound bool) {
 	for _, completion := range o.largestCompletions {
-		listed := completion.loadRecord().Segment
+		listed := completion.record.Segment
 		if listed.Listed.GetBytes() < minDominantBytes {
 			break
 		}
@@ -64,7 +64,7 @@ func (o *dispatchOrder) findDominantIndex(minDominantBytes int64) (index uint64,
 
 // countDenseObjects returns the number of objects to send, or zero if s is not dense.
 func (s *segment) countDenseObjects() (count int64) {
-	for _, demand := range s.loadRecord().Segment.Demands {
+	for _, demand := range s.record.Segment.Demands {
 		count += demand.SelectVolume(s.servedMask, (*wire.Demand).GetPayload).GetObjects()
 	}
 	if !isDense(count, s.computePayloadBytes()) {
@@ -90,7 +90,7 @@ func (o *dispatchOrder) adjustTotals(s *segment, sign int64) *roaring64.Bitmap {
 }
 
 func (o *dispatchOrder) addSegment(s *segment) {
-	o.adjustTotals(s, 1).Add(s.loadRecord().Segment.Index)
+	o.adjustTotals(s, 1).Add(s.record.Segment.Index)
 	o.groups.adjustSegment(s, 1)
 }
 
@@ -103,7 +103,7 @@ func (o *dispatchOrder) removeSegment(s *segment) {
 		o.dueObjectCount += denseLead * float64(o.denseObjectCount) * float64(s.computePayloadBytes()) /
 			float64(max(o.sparseBytes, 1))
 	}
-	o.adjustTotals(s, -1).Remove(s.loadRecord().Segment.Index)
+	o.adjustTotals(s, -1).Remove(s.record.Segment.Index)
 	o.groups.adjustSegment(s, -1)
 }
 

@@ -17,19 +17,19 @@ type originGate struct {
 }
 
 func (s *segment) reusesContent() bool {
-	return s.loadRecord().MaySendReused ||
-		slices.ContainsFunc(s.loadRecord().Segment.Demands, func(demand *wire.Demand) bool { return demand.Reused != nil })
+	return s.record.MaySendReused ||
+		slices.ContainsFunc(s.record.Segment.Demands, func(demand *wire.Demand) bool { return demand.Reused != nil })
 }
 
 func (g *originGate) adjustCount(s *segment, sign int) {
-	if s.reusesContent() && len(s.loadRecord().Segment.OriginIndexes) == 0 {
+	if s.reusesContent() && len(s.record.Segment.OriginIndexes) == 0 {
 		g.earlyCount += sign
 	}
 }
 
 // holdSegment reports whether s must wait, in which case releaseWaiters returns it later.
 func (g *originGate) holdSegment(s *segment, byIndex map[uint64]*segment) bool {
-	for _, index := range s.loadRecord().Segment.OriginIndexes {
+	for _, index := range s.record.Segment.OriginIndexes {
 		if origin := byIndex[index]; origin != nil && origin.servedMask != 0 {
 			if g.waiters == nil {
 				g.waiters = map[uint64][]*segment{}
@@ -43,7 +43,7 @@ func (g *originGate) holdSegment(s *segment, byIndex map[uint64]*segment) bool {
 
 // holdDeleter is holdSegment for a segment that is about to be assigned, when all later segments are known.
 func (g *originGate) holdDeleter(s *segment) bool {
-	mustWait := s.loadRecord().Segment.DeletesObjects && g.earlyCount > 0
+	mustWait := s.record.Segment.DeletesObjects && g.earlyCount > 0
 	if mustWait {
 		g.deleters = append(g.deleters, s)
 	}
@@ -65,11 +65,9 @@ func (g *originGate) releaseWaiters(index uint64) []*segment {
 func (q *Queue) RequeueForSending(index uint64, demands []*wire.Demand) {
 	s := q.Table.byIndex[index]
 	q.Backlog.adjustDemands(s, -1)
-	s.loadRecord().Segment.Demands = append(
-		wire.RestrictDemands(s.loadRecord().Segment.Demands, ^s.assignedMask),
-		demands...)
-	s.loadRecord().MaySendReused = true
-	s.loadRecord().DeliveredFraction = 0
+	s.record.Segment.Demands = append(wire.RestrictDemands(s.record.Segment.Demands, ^s.assignedMask), demands...)
+	s.record.MaySendReused = true
+	s.record.DeliveredFraction = 0
 	q.Backlog.adjustDemands(s, 1)
 	q.Table.markChanged(index)
 	q.ReleaseSegment(index)

@@ -64,9 +64,9 @@ func (q *Queue) AddSegment(listed *wire.Segment) {
 
 // RestoreSegment adds a stored segment. It must follow those that it waits for, as in index order.
 func (q *Queue) RestoreSegment(record *wire.SegmentRecord) {
-	s := &segment{storedRecord: storedRecord{decoded: record}}
+	s := &segment{record: record}
 	index := record.Segment.Index
-	q.Table.addSegment(s)
+	q.Table.byIndex[index] = s
 	q.retained.addSegment(s)
 	q.Ready.known.Add(index)
 	if record.RangeFailure != "" && record.DoneMask == 0 {
@@ -90,7 +90,7 @@ func (q *Queue) RestoreSegment(record *wire.SegmentRecord) {
 		case dependency == nil:
 		case dependency.servedMask != 0:
 			q.addDependency(s, dependency)
-		case dependency.loadRecord().RangeFailure != "":
+		case dependency.record.RangeFailure != "":
 			s.failedRanges = append(s.failedRanges, dependency)
 		}
 	}
@@ -163,13 +163,13 @@ func (q *Queue) AssignSegment(index uint64, mask uint32) (task *wire.SegmentTask
 	q.Ready.removeSegment(s)
 	s.assignedMask = mask & s.computePendingMask()
 	q.assignedCount++
-	listed := s.loadRecord().Segment
+	listed := s.record.Segment
 	task = &wire.SegmentTask{
 		Index: index, Digest: listed.Digest, PayloadBytes: s.sumPayloadBytes(s.assignedMask),
-		DestinationMask: s.assignedMask, InspectFirst: s.loadRecord().InspectFirst,
+		DestinationMask: s.assignedMask, InspectFirst: s.record.InspectFirst,
 		DependencyCount: listed.DependencyCount, LostRange: listed.LostRange,
 		DemandMask:    s.findMainMask()&mask | s.assignedMask&q.separatedMask,
-		ReusesContent: s.reusesContent(), MaySendReused: s.loadRecord().MaySendReused,
+		ReusesContent: s.reusesContent(), MaySendReused: s.record.MaySendReused,
 	}
 	if len(s.failedRanges) > 0 {
 		var causes []string
@@ -177,7 +177,7 @@ func (q *Queue) AssignSegment(index uint64, mask uint32) (task *wire.SegmentTask
 		for _, failed := range s.failedRanges {
 			if failedMask := failed.computeFailedMask(); task.DependencyUnaffectedMask&failedMask != 0 {
 				task.DependencyUnaffectedMask &^= failedMask
-				causes = append(causes, strings.Split(failed.loadRecord().RangeFailure, manifest.CauseSeparator)...)
+				causes = append(causes, strings.Split(failed.record.RangeFailure, manifest.CauseSeparator)...)
 			}
 		}
 		task.DependencyFailure = manifest.JoinCauses(causes)
@@ -190,10 +190,10 @@ func (q *Queue) RequeueSegment(index uint64, deliveredBytes units.Bytes) {
 	s := q.Table.byIndex[index]
 	q.Backlog.adjustDemands(s, -1)
 	if total := s.computePayloadBytes(); total > 0 {
-		fraction := s.loadRecord().DeliveredFraction + float64(deliveredBytes)/float64(total)
-		s.loadRecord().DeliveredFraction = min(fraction, maxDeliveredFraction)
+		fraction := s.record.DeliveredFraction + float64(deliveredBytes)/float64(total)
+		s.record.DeliveredFraction = min(fraction, maxDeliveredFraction)
 	}
-	s.loadRecord().InspectFirst = true
+	s.record.InspectFirst = true
 	q.Backlog.adjustDemands(s, 1)
 	q.Table.markChanged(index)
 	q.ReleaseSegment(index)
@@ -211,12 +211,12 @@ func (q *Queue) ReleaseSegment(index uint64) {
 func (q *Queue) FinishSegment(index uint64, failure string, unaffectedMask uint32) {
 	s := q.Table.byIndex[index]
 	if failure != "" {
-		s.loadRecord().UnaffectedMask = unaffectedMask &^ s.computeFailedMask()
+		s.record.UnaffectedMask = unaffectedMask &^ s.computeFailedMask()
 	}
 	q.Backlog.adjustDemands(s, -1)
-	s.loadRecord().DoneMask |= s.assignedMask
-	s.loadRecord().RangeFailure = cmp.Or(s.loadRecord().RangeFailure, failure)
-	s.loadRecord().DeliveredFraction = 0
+	s.record.DoneMask |= s.assignedMask
+	s.record.RangeFailure = cmp.Or(s.record.RangeFailure, failure)
+	s.record.DeliveredFraction = 0
 	q.retained.clearSegment(s, s.assignedMask)
 	q.Backlog.adjustDemands(s, 1)
 	q.Table.markChanged(index)
@@ -224,7 +224,7 @@ func (q *Queue) FinishSegment(index uint64, failure string, unaffectedMask uint3
 	s.servedMask &= s.computePendingMask()
 	q.ReleaseSegment(index)
 	isAwaited := s.completion != nil || q.subtrees.hasSentinel || q.separatedMask != 0
-	if s.computePendingMask() == 0 && (s.loadRecord().RangeFailure == "" || !isAwaited) {
+	if s.computePendingMask() == 0 && (s.record.RangeFailure == "" || !isAwaited) {
 		delete(q.Table.byIndex, index)
 	}
 	if wasServed && s.servedMask == 0 {
@@ -238,20 +238,20 @@ func (q *Queue) releaseDependents(s *segment) {
 	q.Ready.adjustCounts(s, -1)
 	for _, failed := range s.failedRanges {
 		if s.computePendingMask()|failed.computePendingMask() == 0 {
-			delete(q.Table.byIndex, failed.loadRecord().Segment.Index)
-			q.Table.markChanged(failed.loadRecord().Segment.Index)
+			delete(q.Table.byIndex, failed.record.Segment.Index)
+			q.Table.markChanged(failed.record.Segment.Index)
 		}
 	}
-	waiters := q.origins.releaseWaiters(s.loadRecord().Segment.Index)
+	waiters := q.origins.releaseWaiters(s.record.Segment.Index)
 	for _, waiter := range append(waiters, q.subtrees.completeSegment(s)...) {
 		q.enqueueIfReady(waiter)
 	}
 	if s.completion == nil {
-		q.Backlog.stagedBytes -= units.Bytes(s.loadRecord().Segment.Listed.GetBytes())
+		q.Backlog.stagedBytes -= units.Bytes(s.record.Segment.Listed.GetBytes())
 		return
 	}
 	q.Backlog.stagedBytes += units.Bytes(s.sumPayloadBytes(AllDestinations))
-	if s.loadRecord().RangeFailure != "" {
+	if s.record.RangeFailure != "" {
 		s.completion.failedRanges = append(s.completion.failedRanges, s)
 	}
 	s.completion.pendingRangeCount--
@@ -263,17 +263,16 @@ func (q *Queue) releaseDependents(s *segment) {
 func (q *Queue) RequeueLostRanges(index uint64, lostRanges []*wire.Segment) bool {
 	completion := q.Table.byIndex[index]
 	hasInvalidIndex := slices.ContainsFunc(lostRanges, func(lost *wire.Segment) bool {
-		return index-lost.Index > uint64(completion.loadRecord().Segment.DependencyCount) ||
-			q.Table.byIndex[lost.Index] != nil
+		return index-lost.Index > uint64(completion.record.Segment.DependencyCount) || q.Table.byIndex[lost.Index] != nil
 	})
-	if len(lostRanges) == 0 || hasInvalidIndex || completion.loadRecord().PartLossCount == maxPartLossCount {
+	if len(lostRanges) == 0 || hasInvalidIndex || completion.record.PartLossCount == maxPartLossCount {
 		return false
 	}
 	for _, lost := range lostRanges {
 		q.AddSegment(lost)
 		q.addDependency(completion, q.Table.byIndex[lost.Index])
 	}
-	completion.loadRecord().PartLossCount++
+	completion.record.PartLossCount++
 	q.RequeueSegment(index, 0)
 	return true
 }

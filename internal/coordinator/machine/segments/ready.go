@@ -29,7 +29,7 @@ type withdrawalLevel struct {
 }
 
 func (r *Ready) getWithdrawalLevel(s *segment) *withdrawalLevel {
-	depth := int(s.loadRecord().Segment.SentinelDepth)
+	depth := int(s.record.Segment.SentinelDepth)
 	for len(r.withdrawals) <= depth {
 		r.withdrawals = append(r.withdrawals, &withdrawalLevel{})
 	}
@@ -40,7 +40,7 @@ func (r *Ready) adjustCounts(s *segment, sign int) {
 	if !s.followsAll() {
 		r.ordinaryCount += sign
 	}
-	if s.loadRecord().Segment.WithdrawsSentinels {
+	if s.record.Segment.WithdrawsSentinels {
 		r.withdrawalCount += sign
 		r.getWithdrawalLevel(s).unfinishedCount += sign
 	}
@@ -51,11 +51,11 @@ func (r *Ready) AwaitsWithdrawal() bool { return r.withdrawalCount > 0 }
 
 func (r *Ready) getOrder(s *segment) *dispatchOrder {
 	switch {
-	case s.loadRecord().Segment.WithdrawsSentinels:
+	case s.record.Segment.WithdrawsSentinels:
 		return &r.getWithdrawalLevel(s).order
 	case s.followsAll():
 		return &r.lastSentinels
-	case s.loadRecord().Segment.PublishLast:
+	case s.record.Segment.PublishLast:
 		return &r.subtreeSentinels
 	}
 	return &r.ordinary

@@ -9,17 +9,17 @@ import (
 type retainedTotals [solver.MaxDestinations]int64
 
 func (t *retainedTotals) addSegment(s *segment) {
-	for index, size := range s.loadRecord().RetainedBytes {
+	for index, size := range s.record.RetainedBytes {
 		t[index] += size
 	}
 }
 
 // clearSegment removes the bytes of s at the destinations of mask from the totals and from its record.
 func (t *retainedTotals) clearSegment(s *segment, mask uint32) {
-	for index, size := range s.loadRecord().RetainedBytes {
+	for index, size := range s.record.RetainedBytes {
 		if mask&(1<<index) != 0 {
 			t[index] -= size
-			s.loadRecord().RetainedBytes[index] = 0
+			s.record.RetainedBytes[index] = 0
 		}
 	}
 }
@@ -37,11 +37,11 @@ func (q *Queue) RetainBytes(index uint64, destinationIndex int, maxBytes int64) 
 	if s == nil || maxBytes <= 0 {
 		return 0
 	}
-	for len(s.loadRecord().RetainedBytes) <= destinationIndex {
-		s.loadRecord().RetainedBytes = append(s.loadRecord().RetainedBytes, 0)
+	for len(s.record.RetainedBytes) <= destinationIndex {
+		s.record.RetainedBytes = append(s.record.RetainedBytes, 0)
 	}
-	size := min(maxBytes, s.sumPayloadBytes(1<<destinationIndex)-s.loadRecord().RetainedBytes[destinationIndex])
-	s.loadRecord().RetainedBytes[destinationIndex] += size
+	size := min(maxBytes, s.sumPayloadBytes(1<<destinationIndex)-s.record.RetainedBytes[destinationIndex])
+	s.record.RetainedBytes[destinationIndex] += size
 	q.retained[destinationIndex] += size
 	return size
 }

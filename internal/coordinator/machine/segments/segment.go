@@ -12,7 +12,7 @@ const AllDestinations uint32 = 1<<solver.MaxDestinations - 1
 
 // segment is a segment that some destination still needs, or a failed one that a completion or a sentinel waits for.
 type segment struct {
-	storedRecord
+	record *wire.SegmentRecord
 	// servedMask holds the pending destinations that are not separated. Without one, s is in no order and no gate.
 	servedMask uint32
 	// assignedMask holds the destinations of the present task, of which there is at most one.
@@ -30,15 +30,15 @@ type segment struct {
 
 // computePendingMask returns the destinations for which s must still be assigned.
 func (s *segment) computePendingMask() (mask uint32) {
-	for _, demand := range s.loadRecord().Segment.Demands {
+	for _, demand := range s.record.Segment.Demands {
 		mask |= demand.DestinationMask
 	}
-	return cmp.Or(mask, AllDestinations) &^ s.loadRecord().DoneMask
+	return cmp.Or(mask, AllDestinations) &^ s.record.DoneMask
 }
 
 // sumPayloadBytes returns the listed payload that at least one destination of mask lacks.
 func (s *segment) sumPayloadBytes(mask uint32) (total int64) {
-	for _, demand := range s.loadRecord().Segment.Demands {
+	for _, demand := range s.record.Segment.Demands {
 		total += demand.SelectVolume(mask, (*wire.Demand).GetPayload).GetBytes()
 	}
 	return total
@@ -48,6 +48,6 @@ func (s *segment) computePayloadBytes() int64 { return s.sumPayloadBytes(s.serve
 
 // isIndependent reports whether s needs no other segment at a destination, apart from withdrawals.
 func (s *segment) isIndependent() bool {
-	listed := s.loadRecord().Segment
+	listed := s.record.Segment
 	return listed.DependencyCount == 0 && !listed.PublishLast && !listed.DeletesObjects && !s.reusesContent()
 }

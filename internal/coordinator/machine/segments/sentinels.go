@@ -42,8 +42,8 @@ func (s *segment) getDepth() uint32 {
 	if s.followsAll() {
 		return 0
 	}
-	if s.loadRecord().Segment.PublishLast {
-		return s.loadRecord().Segment.SentinelDepth
+	if s.record.Segment.PublishLast {
+		return s.record.Segment.SentinelDepth
 	}
 	return math.MaxUint32
 }
@@ -57,7 +57,7 @@ func (g *subtreeGate) addSegment(s *segment) {
 	if g.incomplete[s.getDepth()] == nil {
 		g.incomplete[s.getDepth()] = roaring64.New()
 	}
-	g.incomplete[s.getDepth()].Add(s.loadRecord().Segment.Index)
+	g.incomplete[s.getDepth()].Add(s.record.Segment.Index)
 }
 
 // holdSentinel reports whether s must wait, in which case completeSegment returns it later.
@@ -87,7 +87,7 @@ func (g *subtreeGate) findWithheldMask(s *segment) (mask uint32) {
 
 // findSubtreeIndex returns the lowest of indexes, which are segments of depth, that the sentinel s depends on.
 func (s *segment) findSubtreeIndex(depth uint32, indexes *roaring64.Bitmap) (index uint64, isFound bool) {
-	listed := s.loadRecord().Segment
+	listed := s.record.Segment
 	if listed.SubtreeStart == nil || depth <= s.getDepth() {
 		return 0, false
 	}
@@ -102,7 +102,7 @@ func (s *segment) findSubtreeIndex(depth uint32, indexes *roaring64.Bitmap) (ind
 // completeSegment records that s gets no further task at the served destinations, and returns the sentinels that waited
 // for it. They may still wait for other segments.
 func (g *subtreeGate) completeSegment(s *segment) []*segment {
-	index := s.loadRecord().Segment.Index
+	index := s.record.Segment.Index
 	waiters := g.waiters[index]
 	delete(g.waiters, index)
 	g.incomplete[s.getDepth()].Remove(index)
@@ -116,13 +116,13 @@ func (g *subtreeGate) completeSegment(s *segment) []*segment {
 }
 
 func (s *segment) computeFailedMask() uint32 {
-	if s.loadRecord().RangeFailure == "" {
+	if s.record.RangeFailure == "" {
 		return 0
 	}
-	return cmp.Or(AllDestinations&^s.loadRecord().UnaffectedMask, AllDestinations)
+	return cmp.Or(AllDestinations&^s.record.UnaffectedMask, AllDestinations)
 }
 
 // followsAll reports whether s waits for all segments of other kinds.
 func (s *segment) followsAll() bool {
-	return s.loadRecord().Segment.PublishLast && s.loadRecord().Segment.SubtreeStart == nil
+	return s.record.Segment.PublishLast && s.record.Segment.SubtreeStart == nil
 }

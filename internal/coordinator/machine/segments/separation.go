@@ -15,7 +15,7 @@ func Separate(q *Queue, separatedMask uint32) *Queue {
 	rebuilt.Table.dirty = q.Table.dirty
 	indexes := slices.Sorted(maps.Keys(q.Table.byIndex))
 	for _, index := range indexes {
-		rebuilt.RestoreSegment(q.Table.byIndex[index].readRecord())
+		rebuilt.RestoreSegment(q.Table.byIndex[index].record)
 	}
 	for _, index := range indexes {
 		if mask := q.Table.byIndex[index].assignedMask; mask != 0 {

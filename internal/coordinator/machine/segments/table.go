@@ -13,8 +13,6 @@ type Table struct {
 	byIndex map[uint64]*segment
 	// dirty holds the indexes whose records must be written or deleted.
 	dirty map[uint64]struct{}
-	// recentIndexes holds the segments that addSegment has yet to pack, in the order of their addition.
-	recentIndexes []uint64
 }
 
 // Change is a record to write. A nil record is deleted.
@@ -28,7 +26,7 @@ func (t *Table) markChanged(index uint64) { t.dirty[index] = struct{}{} }
 // LookupSegment returns an unfinished segment, or nil.
 func (t *Table) LookupSegment(index uint64) *wire.Segment {
 	if s := t.byIndex[index]; s != nil {
-		return s.loadRecord().Segment
+		return s.record.Segment
 	}
 	return nil
 }
@@ -36,7 +34,7 @@ func (t *Table) LookupSegment(index uint64) *wire.Segment {
 // EstimateUndeliveredBytes returns the payload of a segment that no earlier task has delivered.
 func (t *Table) EstimateUndeliveredBytes(index uint64) units.Bytes {
 	s := t.byIndex[index]
-	return units.Bytes(float64(s.computePayloadBytes()) * (1 - s.loadRecord().DeliveredFraction))
+	return units.Bytes(float64(s.computePayloadBytes()) * (1 - s.record.DeliveredFraction))
 }
 
 // CountDenseObjects returns the number of objects that an unfinished segment sends, or zero if it is sparse.
@@ -47,7 +45,7 @@ func (t *Table) FindDemandMask(index uint64) uint32 { return t.byIndex[index].fi
 
 // CountNewFailures returns how many more failed objects a task has reported than the segment's earlier tasks.
 func (t *Table) CountNewFailures(index uint64, failedObjects int64) int64 {
-	record := t.byIndex[index].loadRecord()
+	record := t.byIndex[index].record
 	newCount := max(failedObjects-record.FailedObjects, 0)
 	record.FailedObjects += newCount
 	return newCount
@@ -64,7 +62,7 @@ func (t *Table) TakeChanges() (changes []Change) {
 	for _, index := range slices.Sorted(maps.Keys(t.dirty)) {
 		change := Change{Index: index}
 		if s := t.byIndex[index]; s != nil {
-			change.Record = s.readRecord()
+			change.Record = s.record
 		}
 		changes = append(changes, change)
 	}
