@@ -74,7 +74,12 @@ Every copy was right, and the invoices were 0.80-0.86 of their caps. The emulato
 | 31 | 76.6 | 88.7, and 39.7 at the highest load. One run at a load of 800 timed out |
 | 32 | 79.2 | 71.9 and 60.6 |
 
-Seed 32 was slower in both runs, and its cause is not known. It should be repeated on eight idle cores.
+Seed 32 was slower in both runs, so both versions ran again side by side, on eight idle cores each and with valid timing. This short job gains little, and seed 32 loses one point.
+
+| Percent of the plan | Seed 32 | 33 | 34 | 35 |
+|---|---|---|---|---|
+| f39895f7 | 82.3 | 83.2 | 76.6 | 85.9 |
+| After | 81.2 | 88.7 | 80.0 | 88.1 |
 
 ## What failed
 
